@@ -1,6 +1,6 @@
 # One static library per directory of src/. A module depends only on those before it in this list.
 set(keelkv_modules base io resp client config log store rdb commands shard control server transfer
-                   migration backup bench cli)
+                   backup migration bench cli)
 
 # Each module has two variants: keelkv_MODULE for tests, with the injection points of
 # base/injection.h and the variable limits of base/threshold.h, and keelkv_MODULE_release without

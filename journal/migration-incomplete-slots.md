@@ -6,12 +6,14 @@
 
 **Cause.** The server served slots that were being loaded. The import applied the `DEL` of each `MIGRATE`, and dropped the other shard's `RESTORE-ASKING`.
 
-**Fix.** The server answers `LOADING` for the keys of an incomplete slot. A follower whose primary is importing, or sends a write of a slot that it does not own, marks its checkpoint incomplete until its next snapshot. It takes that snapshot by itself if the move is abandoned.
+**Fix.** The server answers `LOADING` for the keys of an incomplete slot. Before a follower applies deletions, it asks its primary which slots it is exporting or has lost, and marks those incomplete until their next snapshot. It takes that snapshot by itself if the move is abandoned.
+
+**Failed attempt.** The first fix marked the receiving shard. An independent model tester showed that a new primary has no follower, and that the mark hit an unrelated slot. It also skipped the check for every request off the worker, instead of only on a fork.
 
 **Rejected.** Applying the `RESTORE-ASKING` is wrong, because the two replication streams have no common order, so the `DEL` could follow it.
 
-**Remaining.** While the source moves a slot key by key, a read of a moved key still returns nil, because its slot is not the marked one. The mark also comes late if the follower of the receiving shard lags.
+**Remaining.** If the source is lost while the import lags, the follower cannot ask, and applies the deletions without a mark.
 
-**Tests.** `migration/reload_answers_nil_for_copied_keys`, `migration/source_slot_move_deletes_copied_keys`, `test_copy_is_incomplete_until_a_slot_move_is_abandoned`. `test_flush_and_lost_backlog_cause_a_reload` now polls through a client that retries `LOADING`.
+**Tests.** `migration/reload_answers_nil_for_copied_keys`, `migration/source_slot_move_deletes_copied_keys`, `migration/slot_move_to_empty_primary_deletes_copied_keys`, `migration/loading_check_is_bypassed`, `test_copy_is_incomplete_until_a_slot_move_is_abandoned`. `test_flush_and_lost_backlog_cause_a_reload` now polls through a client that retries `LOADING`.
 
-**Cost.** Reads fail during a load. Each read during a migration opens one more entry.
+**Cost.** Reads fail during a load. Each read during a migration opens one more entry. With a cluster as the source, a batch with deletions costs a `CLUSTER NODES`.

@@ -8,8 +8,10 @@
 
 **Fix.** The import acknowledges one byte more than it has applied. No command is that short, so the offsets are never equal, and `WAIT` counts the import for the same writes as before.
 
-**Rejected.** One byte less would end the documented count for `WAIT`.
+`SHUTDOWN` waits for equal offsets too. It sends `REPLCONF GETACK`, after which the import reads `INFO`, and acknowledges the exact offset if a shutdown is pending.
 
-**Tests.** `migration/source_failover_selects_the_import`.
+**Failed attempts.** One byte less would end the documented count for `WAIT`. The first fix let `SHUTDOWN` wait 10 s, which an independent model tester noted is when Docker kills a container, before its final save.
 
-**Cost.** `SHUTDOWN` also waits for equal offsets, so it takes `shutdown-timeout` (10 s) while an import is attached.
+**Tests.** `migration/source_failover_selects_the_import`, `test_source_shuts_down_without_waiting`.
+
+**Cost.** One `INFO` after a batch that ends with `GETACK`.

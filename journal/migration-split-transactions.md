@@ -8,6 +8,8 @@
 
 **Fix.** The follower collects a transaction, and queues it as one block for each slot. Each command keeps its own offset, so a copy that 0.3.0 left in the middle of a transaction resumes correctly.
 
-**Tests.** `migration/source_transaction_is_split`, `test_transaction_that_stops_the_import_leaves_no_part`.
+**Failed attempt.** The first fix had no bound, and an independent model tester stopped the import with a script of 100 MB. Such a transaction now causes a reload.
 
-**Cost.** None.
+**Tests.** `migration/large_transaction_stops_import`, `migration/source_transaction_is_split`, `test_transaction_that_stops_the_import_leaves_no_part`.
+
+**Cost.** A reload after more than 16 MiB of small writes to one slot in one transaction.

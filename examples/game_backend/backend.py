@@ -160,14 +160,22 @@ def check_integer(name: str, value: object, minimum: int, maximum: int) -> None:
         raise ValueError(f"{name} is {value!r}, not an integer from {minimum} to {maximum}")
 
 
+def check_text(name: str, value: object) -> None:
+    """A lone surrogate has no UTF-8 encoding, so the client could not send it."""
+    if not isinstance(value, str) or value.encode(errors="replace").decode() != value:
+        raise ValueError(f"{name} is {value!r}, not a valid string")
+
+
 def check_changes(changes: dict[str, int]) -> None:
     for field, change in changes.items():
+        check_text("field", field)
         check_integer(field, change, -MAX_QUANTITY, MAX_QUANTITY)
 
 
-def check_player(player: object) -> None:
-    if not isinstance(player, str) or player[:1] in ("", "}"):
-        raise ValueError(f"player is {player!r}, not a string that gives a nonempty hash tag")
+def check_player(player: str) -> None:
+    check_text("player", player)
+    if player[:1] in ("", "}"):
+        raise ValueError(f"player is {player!r}, which gives an empty hash tag")
 
 
 def get_player_key(kind: str, player: str) -> str:
@@ -241,7 +249,8 @@ class GameBackend:
         """Returns False, with both inventories as before, if either side cannot pay."""
         check_player(trade.seller)
         check_player(trade.buyer)
-        if not isinstance(trade.item, str) or trade.item == "rating":
+        check_text("item", trade.item)
+        if trade.item == "rating":
             raise ValueError(f"item is {trade.item!r}, not the name of an item")
         check_integer("price", trade.price, 0, MAX_QUANTITY)
         work_id = f"trade:{trade_id}"

@@ -41,10 +41,11 @@ class ScopedExpansionMeter final : public store::ExpansionMeter {
   ExpansionMeter* const outer_meter_;
 };
 
-// Such a slot lacks keys that the source has. Only an inline request can open the slot's entry.
+// Such a slot lacks keys that the source has. A fork lacks the slot's entry, but follows an attempt
+// on the worker.
 bool reads_incomplete_slot(const CommandSpec& spec, const CommandContext& context) {
   const KeyIndexes indexes = get_key_indexes(spec, context.arguments);
-  if (indexes.empty() || !context.environment.is_inline()) return false;
+  if (indexes.empty() || context.transaction.is_fork()) return false;
   const store::Key entry = context.transaction.open_token(
       get_key_slot(context.arguments[indexes.front()]), store::kMigrationEntryName);
   if (entry.get_string().size() <= store::kMigrationOriginOffset) return false;

@@ -25,7 +25,9 @@ io::Endpoint parse_node_address(std::string_view text) {
 
 // `text` is "slot", "first-last", "[slot->-target]" or "[slot-<-source]".
 void add_slots(std::string_view text, ClusterNode& node) {
-  node.is_exporting |= text.contains("->-");
+  if (const std::size_t index = text.find("->-"); index != std::string_view::npos)
+    node.exported_slots.set(resp::parse_int64(text.substr(1, index - 1)).value_or(0) &
+                            (kSlotCount - 1));
   node.is_importing |= text.contains("-<-");
   const auto first = resp::parse_int64(text.substr(0, text.find('-')));
   const auto last = resp::parse_int64(text.substr(text.find('-') + 1));
@@ -50,7 +52,6 @@ Result<std::vector<ClusterNode>> read_cluster_nodes(client::ClusterClient& sourc
         .id = fields.front(),
         .endpoint = parse_node_address(fields[kAddressIndex]),
         .is_myself = flags.contains("myself"),
-        .is_primary = flags.contains("master"),
         .is_connected = fields[kLinkStateIndex] == "connected" && !flags.contains("fail")});
     for (const std::string& field : std::span(fields).subspan(kFirstSlotIndex))
       add_slots(field, node);

@@ -11,11 +11,10 @@ struct ClusterNode {
   io::Endpoint endpoint;
   // This is the node that has answered.
   bool is_myself = false;
-  bool is_primary = false;
   bool is_connected = false;
   bool is_importing = false;
-  bool is_exporting = false;
   SlotSet slots;
+  SlotSet exported_slots;
 };
 
 // Returns the nodes that `endpoint` knows, with itself first.

@@ -38,16 +38,16 @@ class Cutover {
     KEELKV_RETURN_IF_ERROR(is_committed ? check_final_copy() : wait_for_short_lag());
 
     const MonotonicTime start_time = MonotonicClock::now();
+    const MonotonicTime deadline = start_time + options_.timeout;
     if (options_.is_dry_run) {
       if (!is_committed) KEELKV_RETURN_IF_ERROR(simulate_pause());
     } else {
       if (is_committed) {
-        KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause));
-        KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause));
+        KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause, deadline));
+        KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause, deadline));
         KEELKV_RETURN_IF_ERROR(add_pause_advice(check_final_copy()));
       } else {
         KEELKV_RETURN_IF_ERROR(lock_.acquire());
-        const MonotonicTime deadline = start_time + options_.timeout;
         if (const Status status = pause_and_commit(deadline); !status) {
           return roll_back(status.error(), deadline);
         }
@@ -147,10 +147,10 @@ class Cutover {
 
   // The first pause ends by itself after `deadline`, in case this process is killed.
   Status pause_and_check(MonotonicTime deadline) {
-    KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(options_.timeout));
+    KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(options_.timeout, deadline));
     KEELKV_ASSIGN_OR_RETURN(const std::vector<ReplicationInfo> infos, wait_for_import(deadline));
-    KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause));
-    KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause));
+    KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause, deadline));
+    KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause, deadline));
     KEELKV_RETURN_IF_ERROR(fence_.check_no_other_primary(infos));
     // These offsets are final even if the first pause has ended early.
     KEELKV_ASSIGN_OR_RETURN(const auto final_infos, wait_for_import(deadline));
@@ -196,7 +196,7 @@ class Cutover {
     for (const SourceShard& shard : shards_) {
       KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source_, shard.primary));
       const ClusterNode& primary = nodes.front();
-      if (primary.is_importing || primary.is_exporting ||
+      if (primary.is_importing || primary.exported_slots.any() ||
           primary.slots.count() != shard.slots.size() ||
           !std::ranges::all_of(shard.slots, [&](Slot slot) { return primary.slots[slot]; })) {
         return make_error(ErrorCode::kUnavailable, "the source is moving a slot");
@@ -258,7 +258,7 @@ class Cutover {
   const std::atomic<bool>& is_interrupted_;
   client::ClusterClient source_;
   client::ClusterClient target_;
-  SourceFence fence_{source_};
+  SourceFence fence_{source_, migration_options_.source.credentials};
   CutoverLock lock_{target_, options_.timeout + kLockMargin};
   std::vector<SourceShard> shards_;
   bool has_requested_commit_ = false;

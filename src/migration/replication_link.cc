@@ -88,9 +88,7 @@ void ReplicationLink::run_receiver(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested() &&
          !loop_.run_until(has_failed, MonotonicClock::now() + kAcknowledgementInterval)) {
     if (const std::int64_t offset = acknowledged_offset_; offset >= 0) {
-      // FAILOVER promotes a replica whose offset equals the primary's. No command has one byte, so
-      // this one never does, and WAIT still counts it for the same writes.
-      connection_.send_without_reply({"REPLCONF", "ACK", std::to_string(offset + 1)});
+      connection_.send_without_reply({"REPLCONF", "ACK", std::to_string(offset)});
     }
     if (MonotonicClock::now() > last_input_time_ + kInputTimeout) {
       connection_.handle_close({ErrorCode::kTimeout, "the replication stream timed out"});

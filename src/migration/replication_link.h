@@ -36,7 +36,12 @@ class ReplicationLink {
   // Appends the next bytes of the stream to `buffer`. With `should_wait`, there is at least one.
   Status read_stream(std::string& buffer, bool should_wait);
 
-  void acknowledge_offset(std::int64_t offset) { acknowledged_offset_ = offset; }
+  // FAILOVER promotes a replica whose offset equals the primary's, and SHUTDOWN waits for that.
+  // Unless `is_exact`, the link reports one byte more. No command is that short, so the offsets are
+  // never equal, and WAIT counts the link for the same writes.
+  void acknowledge_offset(std::int64_t offset, bool is_exact = false) {
+    acknowledged_offset_ = offset + (is_exact ? 0 : 1);
+  }
 
  private:
   // This describes a snapshot that starts at `read_position_`.

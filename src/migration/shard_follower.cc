@@ -1,6 +1,7 @@
 #include "migration/shard_follower.h"
 
 #include "base/injection.h"
+#include "commands/argument_parsing.h"
 #include "migration/cluster_nodes.h"
 #include "migration/replication_link.h"
 #include "migration/slot_writer.h"
@@ -16,8 +17,10 @@ constexpr Duration kReconnectDelay = 200ms;
 constexpr int kMaxUnfinishedSnapshotCount = 5;
 // This bounds the delay between the reloads that a recurring command causes.
 constexpr Duration kMaxReloadDelay = 60s;
-// A slot move of the source counts as abandoned after this time without one of its writes.
-constexpr Duration kSlotMoveTimeout = 5s;
+// The follower asks at this interval whether the source has abandoned a slot move.
+constexpr Duration kSlotMoveCheckInterval = 1s;
+// A question to the source delays the writes that have arrived.
+constexpr Duration kSourceTimeout = 3s;
 
 void sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
   std::mutex mutex;
@@ -34,6 +37,46 @@ bool can_resume(const Origin& checkpoint, std::span<const SlotProgress> slots,
   return has_offset(info, checkpoint.replication_id, highest_offset);
 }
 
+// Represents the complete transactions that have arrived.
+struct Batch {
+  std::vector<std::vector<SlotWriter::Write>> transactions;
+  // This says why the batch has ended early, if it has.
+  Result<Translation> last_translation;
+  std::uint64_t write_count = 0;
+  bool changes_libraries = false;
+  bool has_deletion = false;
+  // The last command is REPLCONF GETACK.
+  bool requests_acknowledgement = false;
+};
+
+// Advances the offset and the selected database of `checkpoint`.
+Result<Batch> read_batch(StreamReader& reader, std::optional<std::uint64_t> database,
+                         Origin& checkpoint) {
+  Batch batch;
+  Result<Translation>& translation = batch.last_translation;
+  for (std::vector<SlotWriter::Write> transaction;;) {
+    KEELKV_ASSIGN_OR_RETURN(const auto command, reader.read_command());
+    if (!command) return batch;
+    checkpoint.offset += command->size_bytes;
+    if (command->arguments.empty()) continue;
+    batch.requests_acknowledgement = commands::is_keyword(command->arguments[0], "replconf");
+    translation = translate_command(command->arguments, database, checkpoint.selected_database);
+    if (!translation || !translation->reload_cause.empty()) return batch;
+    batch.changes_libraries |= translation->changes_libraries;
+    batch.write_count += translation->requests.empty() ? 0 : 1;
+    for (client::Request& request : translation->requests) {
+      batch.has_deletion |= request.command.front() == "UNLINK";
+      transaction.push_back({std::move(request), checkpoint.offset, translation->has_large_result});
+    }
+    if (reader.is_in_transaction() || transaction.empty()) continue;
+    if (!SlotWriter::can_apply(transaction)) {
+      translation->reload_cause = "a transaction is too large for one request";
+      return batch;
+    }
+    batch.transactions.push_back(std::exchange(transaction, {}));
+  }
+}
+
 }  // namespace
 
 ShardFollower::ShardFollower(const Options& options, std::uint64_t owner_id, SourceShard shard,
@@ -43,7 +86,7 @@ ShardFollower::ShardFollower(const Options& options, std::uint64_t owner_id, Sou
       shard_(std::move(shard)),
       load_thread_count_(load_thread_count),
       counters_(counters),
-      source_(options.source),
+      source_(limit_timeout(options.source, kSourceTimeout)),
       target_(options.target),
       result_(std::async(std::launch::async, [this] { return run_sessions(); })) {}
 
@@ -138,7 +181,7 @@ Status ShardFollower::run_session() {
   unfinished_snapshot_count_ = 0;
   ++counters_.library_change_count;
 
-  Status status = apply_stream(link, writer, std::move(origin));
+  Status status = apply_stream(link, writer, std::move(origin), info.is_cluster);
   if (!status && status.error().message.contains(": AMBIGUOUS ")) {
     print_event("reloading: " + status.error().message);
     status = {};
@@ -150,10 +193,19 @@ Status ShardFollower::run_session() {
   return status;
 }
 
-Result<bool> ShardFollower::is_importing_slots() {
-  if (shard_.slots.size() == kSlotCount) return false;
-  KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source_, shard_.primary));
-  return nodes.front().is_importing;
+// Returns the slots of this shard that its primary is exporting or has lost, unless it is silent.
+std::optional<SlotSet> ShardFollower::find_departing_slots() {
+  const auto nodes = read_cluster_nodes(source_, shard_.primary);
+  if (!nodes) return std::nullopt;
+  SlotSet slots;
+  for (const Slot slot : shard_.slots)
+    slots[slot] = nodes->front().exported_slots[slot] || !nodes->front().slots[slot];
+  return slots;
+}
+
+bool ShardFollower::is_source_shutting_down() {
+  const auto infos = source_.execute_on_nodes({&shard_.primary, 1}, {"INFO", "server"});
+  return infos.front() && !find_info_field(infos.front()->text, "shutdown_in_milliseconds").empty();
 }
 
 // Resuming would reach the same command again.
@@ -191,61 +243,55 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
 
 // The checkpoint of each batch commits with the next batch, or alone if no input is waiting.
 //
-// While the source moves a slot to this shard, the other shard's follower deletes the moved keys,
-// and this one cannot write them. The checkpoint is then incomplete until the next snapshot.
-Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint) {
+// The source deletes each key that it moves to another shard, whose follower cannot write it. Such
+// a slot is incomplete until its next snapshot.
+Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint,
+                                   bool is_cluster) {
   StreamReader reader;
-  KEELKV_ASSIGN_OR_RETURN(bool has_queued_checkpoint, is_importing_slots());
-  if (has_queued_checkpoint) {
-    checkpoint.is_complete = false;
-    writer.add_origin(shard_.slots.front(), checkpoint);
-  }
-  for (MonotonicTime moved_key_time = MonotonicClock::now();;) {
+  SlotSet incomplete_slots;
+  MonotonicTime next_check_time = MonotonicTime::min();
+  // Returns whether the source has kept a slot that is marked.
+  const auto mark_departing_slots = [&] {
+    next_check_time = MonotonicClock::now() + kSlotMoveCheckInterval;
+    const SlotSet slots = find_departing_slots().value_or(incomplete_slots);
+    const bool has_move_ended = (incomplete_slots & ~slots).any();
+    Origin origin = checkpoint;
+    origin.is_complete = false;
+    for (const Slot slot : shard_.slots) {
+      if (slots[slot] && !incomplete_slots[slot]) writer.add_origin(slot, origin);
+    }
+    incomplete_slots |= slots;
+    checkpoint.is_complete = !incomplete_slots[shard_.slots.front()];
+    return has_move_ended;
+  };
+  bool is_shutting_down = false;
+  for (bool has_queued_checkpoint = is_cluster;;) {
     applied_offset_ = checkpoint.offset;
-    link.acknowledge_offset(checkpoint.offset);
+    link.acknowledge_offset(checkpoint.offset, /*is_exact=*/is_shutting_down);
     KEELKV_RETURN_IF_ERROR(
         link.read_stream(reader.get_buffer(), /*should_wait=*/!has_queued_checkpoint));
     const std::int64_t batch_offset = checkpoint.offset;
-    std::uint64_t write_count = 0;
-    Result<Translation> translation;
-    std::vector<SlotWriter::Write> transaction;
-    while (true) {
-      KEELKV_ASSIGN_OR_RETURN(const std::optional<StreamReader::Command> command,
-                              reader.read_command());
-      if (!command) break;
-      checkpoint.offset += command->size_bytes;
-      if (command->arguments.empty()) continue;
-      translation =
-          translate_command(command->arguments, options_.database, checkpoint.selected_database);
-      if (!translation || !translation->reload_cause.empty()) break;
-      if (translation->changes_libraries) ++counters_.library_change_count;
-      write_count += translation->requests.empty() ? 0 : 1;
-      for (client::Request& request : translation->requests) {
-        // The former owner of a slot may still delete its keys.
-        if (!writer.has_slot(request.slot) && request.command.front() != "UNLINK") {
-          checkpoint.is_complete = false;
-          moved_key_time = MonotonicClock::now();
-        }
-        transaction.push_back(
-            {std::move(request), checkpoint.offset, translation->has_large_result});
-      }
-      if (!reader.is_in_transaction()) writer.add_transaction(std::exchange(transaction, {}));
-    }
+    KEELKV_ASSIGN_OR_RETURN(Batch batch, read_batch(reader, options_.database, checkpoint));
+    Result<Translation>& translation = batch.last_translation;
+    if (batch.changes_libraries) ++counters_.library_change_count;
+    const bool is_check_due = next_check_time == MonotonicTime::min() ||
+                              (incomplete_slots.any() && MonotonicClock::now() > next_check_time);
+    if (is_cluster && (batch.has_deletion || is_check_due) && mark_departing_slots() && translation)
+      translation->reload_cause = "a slot move has ended";
+    for (auto& transaction : batch.transactions) writer.add_transaction(std::move(transaction));
     KEELKV_RETURN_IF_ERROR(writer.flush());
-    if (write_count > 0) reach_injection_point("migration_writes_applied");
-    counters_.write_count += write_count;
+    if (batch.write_count > 0) reach_injection_point("migration_writes_applied");
+    counters_.write_count += batch.write_count;
     if (!translation) return std::unexpected(translation.error());
-    if (!checkpoint.is_complete && MonotonicClock::now() > moved_key_time + kSlotMoveTimeout) {
-      KEELKV_ASSIGN_OR_RETURN(const bool is_importing, is_importing_slots());
-      if (!is_importing) translation->reload_cause = "a slot move has ended";
-      moved_key_time = MonotonicClock::now();
-    }
     if (!translation->reload_cause.empty()) {
       print_event("reloading: " + translation->reload_cause);
       return {};
     }
     has_queued_checkpoint = checkpoint.offset > batch_offset;
-    if (has_queued_checkpoint) writer.add_origin(shard_.slots.front(), checkpoint);
+    if (!has_queued_checkpoint) continue;
+    writer.add_origin(shard_.slots.front(), checkpoint);
+    is_shutting_down =
+        (is_shutting_down || batch.requests_acknowledgement) && is_source_shutting_down();
   }
 }
 

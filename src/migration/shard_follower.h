@@ -44,8 +44,10 @@ class ShardFollower {
   Result<Control> allocate_epoch();
   Status reload_slots(ReplicationLink& link, SlotWriter& writer,
                       std::span<const SlotProgress> slots, Origin origin);
-  Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint);
-  Result<bool> is_importing_slots();
+  Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint,
+                      bool is_cluster);
+  std::optional<SlotSet> find_departing_slots();
+  bool is_source_shutting_down();
   Status mark_for_reload();
   void print_event(std::string_view text) const;
 

@@ -63,6 +63,23 @@ void SlotWriter::add_block(client::Request request) {
   append_nested_command(blocks_.back().command, std::move(request.command));
 }
 
+bool SlotWriter::can_apply(std::span<const Write> writes) {
+  // A block with more keys cannot run on a fork, so its record is limited.
+  constexpr std::size_t kMaxForkedWriteCount = 256;
+  constexpr std::size_t kMaxUnforkedBytes = 16 * kMiB;
+  constexpr std::size_t kMaxForkedBytes = 256 * kMiB;
+  if (writes.size() == 1) return true;
+  std::map<Slot, std::pair<std::size_t, std::size_t>> totals;
+  for (const Write& write : writes) {
+    auto& [write_count, size_bytes] = totals[write.request.slot];
+    for (const std::string& argument : write.request.command)
+      size_bytes += sizeof(std::string) + argument.size();
+    if (size_bytes > (++write_count > kMaxForkedWriteCount ? kMaxUnforkedBytes : kMaxForkedBytes))
+      return false;
+  }
+  return true;
+}
+
 void SlotWriter::add_transaction(std::vector<Write> writes) {
   const bool has_large_result = std::ranges::any_of(writes, &Write::has_large_result);
   for (Write& write : writes) {

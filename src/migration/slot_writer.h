@@ -29,6 +29,8 @@ class SlotWriter {
     // Its transaction gets a block of its own.
     bool has_large_result = false;
   };
+  // Returns false if the block of some slot might exceed a limit of the target.
+  static bool can_apply(std::span<const Write> writes);
   // Queues `writes` in one block for each slot. Ignores a write if its slot was not acquired, or
   // already had it.
   void add_transaction(std::vector<Write> writes);

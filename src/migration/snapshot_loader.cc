@@ -3,7 +3,9 @@
 #include <deque>
 #include <ranges>
 
+#include "backup/dry_run_target.h"
 #include "migration/fenced_target.h"
+#include "store/record_limit.h"
 #include "transfer/cluster_importer.h"
 #include "transfer/parallel_reader.h"
 
@@ -11,23 +13,32 @@ namespace keelkv::migration {
 namespace {
 
 transfer::ParallelReadOptions make_read_options(const Options& options, std::size_t thread_count) {
-  return {
-      .database = options.database,
-      .thread_count = thread_count,
-      // The slots that the source is importing are not among those of the writer.
-      .allows_slot_imports = true,
-      .process_keys = [](std::size_t,
-                         std::span<rdb::EncodedKey> keys) { return transfer::check_keys(keys); },
-      // copy_libraries() transfers the libraries.
-      .process_library = [](std::string_view) { return Status(); },
-      .report_batch = [](std::size_t) {}};
+  return {.database = options.database,
+          .thread_count = thread_count,
+          // The slots that the source is importing are not among those of the writer.
+          .allows_slot_imports = true,
+          // copy_libraries() transfers the libraries.
+          .process_library = [](std::string_view) { return Status(); },
+          .report_batch = [](std::size_t) {}};
 }
 
 }  // namespace
 
 Status check_snapshot(const Options& options, const rdb::GrowingFile& snapshot,
                       std::size_t thread_count) {
-  return transfer::read_in_parallel(snapshot, make_read_options(options, thread_count));
+  transfer::ParallelReadOptions read_options = make_read_options(options, thread_count);
+  read_options.process_keys = [](std::size_t, std::span<rdb::EncodedKey> keys) -> Status {
+    for (rdb::EncodedKey& key : keys) {
+      // Only such a key can have a part that no log record holds.
+      const bool is_large = key.name.size() + key.expanded_bytes > store::kMaxEffectsBytes - kMiB;
+      if (is_large)
+        KEELKV_RETURN_IF_ERROR(
+            transfer::ClusterImporter(backup::make_dry_run_target()).add_key(key));
+      KEELKV_RETURN_IF_ERROR(transfer::check_keys({&key, 1}));
+    }
+    return {};
+  };
+  return transfer::read_in_parallel(snapshot, read_options);
 }
 
 Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, SlotWriter& writer,

@@ -10,7 +10,7 @@
 
 namespace keelkv::migration {
 
-// Waits for all of `snapshot`, and fails if load_snapshot() could not decode it.
+// Waits for all of `snapshot`, and fails if load_snapshot() could not decode or write it.
 Status check_snapshot(const Options& options, const rdb::GrowingFile& snapshot,
                       std::size_t thread_count);
 

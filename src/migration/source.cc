@@ -17,10 +17,20 @@ bool continues_history(const ReplicationInfo& info, const SlotProgress& slot) {
          (origin.replication_id == info.previous_id && info.was_replica);
 }
 
-// A primary that has given all its slots away is no shard, and may have become a replica.
-Result<bool> has_process(client::ClusterClient& source, const io::Endpoint& primary,
-                         std::string_view run_id) {
+// Returns whether `primary` has imported slots, and the process `run_id` is still in its cluster. A
+// primary that has given all its slots away is no shard, and may have become a replica. So has one
+// whose successor has restarted empty, but that successor has imported nothing.
+Result<bool> has_former_owner(client::ClusterClient& source, const io::Endpoint& primary,
+                              std::string_view run_id) {
   if (source.is_standalone()) return false;
+  KEELKV_ASSIGN_OR_RETURN(
+      const resp::Reply statistics,
+      std::move(source.execute_on_nodes({&primary, 1}, {"INFO", "commandstats"}).front()));
+  const auto was_called = [&](std::string_view name) {
+    return !find_info_field(statistics.text, fmt::format("cmdstat_cluster|{}", name)).empty();
+  };
+  if (std::ranges::none_of(std::array{"setslot", "syncslots", "migration"}, was_called))
+    return false;
   KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source, primary));
   std::vector<io::Endpoint> endpoints;
   for (const ClusterNode& node : nodes) {
@@ -77,15 +87,16 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info,
       .previous_id = std::string(find_info_field(info, "master_replid2")),
       .branch_offset = resp::parse_int64(find_info_field(info, "second_repl_offset")).value_or(0),
       .run_id = std::string(find_info_field(info, "run_id")),
-      .was_replica = resp::parse_int64(find_info_field(info, "total_net_repl_input_bytes")) > 0};
+      .was_replica = resp::parse_int64(find_info_field(info, "total_net_repl_input_bytes")) > 0,
+      .is_cluster = find_info_field(info, "cluster_enabled") == "1"};
 }
 
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,
                                                            std::span<const SourceShard> shards) {
   std::vector<client::Request> requests;
   for (const SourceShard& shard : shards) {
-    requests.push_back(
-        {shard.slots.front(), {"INFO", "server", "persistence", "stats", "replication"}});
+    requests.push_back({shard.slots.front(),
+                        {"INFO", "server", "persistence", "stats", "replication", "cluster"}});
   }
   KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies, source.execute_all(requests));
   std::vector<ReplicationInfo> infos;
@@ -120,7 +131,7 @@ Status check_history(client::ClusterClient& source, const SourceShard& shard,
     if (found_run_ids.contains(slot.origin->run_id) || std::ranges::any_of(infos, has_slot))
       continue;
     KEELKV_ASSIGN_OR_RETURN(const bool is_found,
-                            has_process(source, shard.primary, slot.origin->run_id));
+                            has_former_owner(source, shard.primary, slot.origin->run_id));
     if (is_found) {
       found_run_ids.insert(slot.origin->run_id);
       continue;

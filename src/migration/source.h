@@ -27,6 +27,7 @@ struct ReplicationInfo {
   std::string run_id;
   // The process has been a replica, so a failover has made it a primary, and not a restart.
   bool was_replica = false;
+  bool is_cluster = false;
 };
 
 // Returns whether the primary with `info` has the history `replication_id` up to `offset`.

@@ -91,14 +91,35 @@ std::vector<io::Endpoint> SourceFence::list_nodes() const {
   return nodes;
 }
 
-Status SourceFence::pause_primaries(Duration duration) {
-  KEELKV_RETURN_IF_ERROR(execute_on_all(primaries_, make_pause_command(duration)));
+// A connection stays open after `deadline`, so that CLIENT UNPAUSE cannot overtake a delayed pause.
+Status SourceFence::send_in_order(std::span<const io::Endpoint> nodes,
+                                  const client::Command& command, MonotonicTime deadline) {
+  std::erase_if(pause_connections_, [](const auto& pair) { return pair.second.is_closed(); });
+  const std::size_t first_index = pause_replies_.size();
+  for (const io::Endpoint& node : nodes) {
+    pause_connections_.try_emplace(node, loop_, node, client::ConnectionOptions{credentials_})
+        .first->second.send_command(command, pause_replies_.emplace_back());
+  }
+  const auto is_idle = [this](const io::Endpoint& node) {
+    return pause_connections_.at(node).is_idle();
+  };
+  loop_.run_until([&] { return std::ranges::all_of(nodes, is_idle); }, deadline);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (!is_idle(nodes[index])) {
+      return make_error(ErrorCode::kTimeout, "{} has not answered {} {}",
+                        io::format_endpoint(nodes[index]), command[0], command[1]);
+    }
+    KEELKV_RETURN_IF_ERROR(std::move(pause_replies_[first_index + index]));
+  }
   return {};
 }
 
-Status SourceFence::pause_replicas(Duration duration) {
-  KEELKV_RETURN_IF_ERROR(execute_on_all(replicas_, make_pause_command(duration)));
-  return {};
+Status SourceFence::pause_primaries(Duration duration, MonotonicTime deadline) {
+  return send_in_order(primaries_, make_pause_command(duration), deadline);
+}
+
+Status SourceFence::pause_replicas(Duration duration, MonotonicTime deadline) {
+  return send_in_order(replicas_, make_pause_command(duration), deadline);
 }
 
 // A followed primary may be listed a second time, under another address.
@@ -123,8 +144,8 @@ Status SourceFence::check_no_other_primary(std::span<const ReplicationInfo> info
 }
 
 Status SourceFence::resume_writes() {
-  KEELKV_RETURN_IF_ERROR(execute_on_all(list_nodes(), {"CLIENT", "UNPAUSE"}));
-  return {};
+  constexpr Duration kResumeTimeout = 10s;
+  return send_in_order(list_nodes(), {"CLIENT", "UNPAUSE"}, MonotonicClock::now() + kResumeTimeout);
 }
 
 void SourceFence::disable_writes() {

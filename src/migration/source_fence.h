@@ -1,6 +1,8 @@
 // Stops all nodes of the source from acknowledging writes.
 #pragma once
 
+#include <deque>
+
 #include "migration/source.h"
 
 namespace keelkv::migration {
@@ -10,15 +12,16 @@ inline constexpr std::string_view kUnreachableReplicaCount = "1000000";
 
 class SourceFence {
  public:
-  explicit SourceFence(client::ClusterClient& source) : source_(source) {}
+  SourceFence(client::ClusterClient& source, io::Credentials credentials)
+      : source_(source), credentials_(std::move(credentials)) {}
 
   // Finds the primaries of `shards`, the other known nodes, and the replicas of all of them. Unless
   // `may_skip_replicas`, it fails if a node that is connected to one of them does not answer.
   Status find_nodes(std::span<const SourceShard> shards, bool may_skip_replicas);
 
-  Status pause_primaries(Duration duration);
+  Status pause_primaries(Duration duration, MonotonicTime deadline);
   // A paused replica also stops applying its primary's writes.
-  Status pause_replicas(Duration duration);
+  Status pause_replicas(Duration duration, MonotonicTime deadline);
   // Fails if any node accepts writes, apart from the primaries, which have `infos`.
   Status check_no_other_primary(std::span<const ReplicationInfo> infos);
   Status resume_writes();
@@ -32,9 +35,16 @@ class SourceFence {
  private:
   Result<std::vector<resp::Reply>> execute_on_all(std::span<const io::Endpoint> nodes,
                                                   const client::Command& command);
+  Status send_in_order(std::span<const io::Endpoint> nodes, const client::Command& command,
+                       MonotonicTime deadline);
   std::vector<io::Endpoint> list_nodes() const;
 
   client::ClusterClient& source_;
+  const io::Credentials credentials_;
+  io::EventLoop loop_;
+  // A reply may arrive after its deadline.
+  std::deque<Result<resp::Reply>> pause_replies_;
+  std::map<io::Endpoint, client::Connection> pause_connections_;
   std::vector<io::Endpoint> primaries_;
   // These are all other nodes, also the primaries of a cluster that have no slots.
   std::vector<io::Endpoint> replicas_;

@@ -122,6 +122,8 @@ Key Transaction::open_without_value(std::string_view name) {
   return key;
 }
 
+bool Transaction::is_fork() const { return state_.is_fork; }
+
 Key Transaction::open_token(Slot slot, std::string_view name) {
   return open(locate_key(kFirstTokenTable + slot, name));
 }

@@ -63,6 +63,7 @@ class Transaction : public ElementWriter {
   Transaction& operator=(const Transaction&) = delete;
 
   bool has_served_slots() const;
+  bool is_fork() const;
 
   // Looks `name` up. An expired key or hash field is deleted or hidden.
   Key open(std::string_view name);

@@ -485,17 +485,25 @@ def test_copy_is_incomplete_until_a_slot_move_is_abandoned(cluster, start_migrat
         old, new = (cleanup.enter_context(Connection(address)) for address in valkey.addresses)
         slot = compute_slot("b")
         old.execute("SET", "{b}1", 1)
-        new.execute("CONFIG", "SET", "repl-ping-replica-period", 1)
-        new.execute("CLUSTER", "SETSLOT", slot, "IMPORTING", old.execute("CLUSTER", "MYID"))
+        old.execute("CONFIG", "SET", "repl-ping-replica-period", 1)
+        old.execute("CLUSTER", "SETSLOT", slot, "MIGRATING", new.execute("CLUSTER", "MYID"))
         migration = start_migration(cluster, valkey.addresses)
         migration.wait_until_following()
         wait_until(
             lambda: "1 slots have not" in migration.run_command("status").stdout, "status reports"
         )
         assert "--allow-incomplete" in migration.run_command("detach", check=False).stderr
-        new.execute("CLUSTER", "SETSLOT", slot, "STABLE")
+        old.execute("CLUSTER", "SETSLOT", slot, "STABLE")
         migration.wait_for_output("a slot move has ended")
         migration.cut_over()
+
+
+def test_source_shuts_down_without_waiting(cluster, standalone, start_migration):
+    standalone.execute("CONFIG", "SET", "shutdown-timeout", 600)
+    start_migration(cluster, [standalone.address]).wait_until_following()
+    standalone.execute("SET", "key", 1)
+    with pytest.raises(ConnectionError):
+        standalone.execute("SHUTDOWN")
 
 
 def test_transaction_that_stops_the_import_leaves_no_part(cluster, standalone, start_migration):
