@@ -24,6 +24,10 @@ foreach(name IN LISTS static_library_names)
   list(APPEND archives ${${name}_archive})
 endforeach()
 
+# src/commands/scripting/json_library.cc frees the buffers that an interrupted cjson would leak.
+target_link_options(keelkv_dependencies INTERFACE
+  LINKER:--wrap=strbuf_new,--wrap=strbuf_init,--wrap=strbuf_free)
+
 # Debian's CMake package for Abseil describes only the shared libraries.
 find_library(abseil_base_archive libabsl_base.a REQUIRED)
 cmake_path(GET abseil_base_archive PARENT_PATH abseil_directory)

@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kWorkPerArgument = 4;
 constexpr std::size_t kExpandedBytesPerWorkUnit = 32;
 
-// While it exists, decompression counts as work of the request.
+// While it exists, decompression and the changes of large elements count as work of the request.
 class ScopedExpansionMeter final : public store::ExpansionMeter {
  public:
   ScopedExpansionMeter(CommandContext& context, bool is_write)
@@ -34,6 +34,8 @@ class ScopedExpansionMeter final : public store::ExpansionMeter {
   void record_unexpanded_block(std::size_t block_bytes) override {
     if (is_write_) context_.add_byte_work(block_bytes);
   }
+
+  void record_change(std::size_t byte_count) override { context_.add_byte_work(byte_count); }
 
  private:
   CommandContext& context_;

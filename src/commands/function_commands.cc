@@ -175,8 +175,10 @@ void execute_function_list(CommandContext& context) {
     }
   }
   std::vector<std::string> names = scripting::list_stored_libraries(context.transaction);
-  std::erase_if(names,
-                [&](const auto& name) { return !match_glob(pattern.value_or("*"), name, true); });
+  std::erase_if(names, [&](const auto& name) {
+    context.add_byte_work(name.size() * pattern.value_or("").size());
+    return !match_glob(pattern.value_or("*"), name, true);
+  });
   context.reply.write_array_header(names.size());
   for (const std::string& name : names) write_library(context, name, includes_source);
 }

@@ -194,7 +194,7 @@ void execute_hscan(CommandContext& context) {
   const auto scan_fields = [&](const Key& key, std::uint64_t cursor, const ScanOptions& options,
                                std::size_t& element_count) {
     return key.get_live_fields().scan_fields(cursor, options.count, [&](const HashField& field) {
-      if (!options.matches_pattern(field.name)) return;
+      if (!options.matches_pattern(context, field.name)) return;
       context.reply.write_bulk_string(field.name);
       if (!options.omits_values) context.reply.write_bulk_string(field.value);
       element_count += options.omits_values ? 1 : 2;

@@ -126,9 +126,8 @@ std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
                .scan_keys(cursor, options.count, keys,
                           options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt);
   for (const store::ScannedKey& key : keys) {
-    // Matching can take a step for each pair of bytes.
-    context.add_work(2 + (key.name.size() * options.pattern.value_or("").size() / 256));
-    if (options.type.value_or(key.type) == key.type && options.matches_pattern(key.name)) {
+    context.add_work(2);
+    if (options.type.value_or(key.type) == key.type && options.matches_pattern(context, key.name)) {
       context.reply.write_bulk_string(key.name);
       ++key_count;
     }

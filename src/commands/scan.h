@@ -24,8 +24,11 @@ struct ScanOptions {
   // This is NOVALUES for HSCAN, NOSCORES for ZSCAN.
   bool omits_values = false;
 
-  bool matches_pattern(std::string_view name) const {
-    return !pattern || match_glob(*pattern, name);
+  bool matches_pattern(const CommandContext& context, std::string_view name) const {
+    if (!pattern) return true;
+    // Matching can take a step for each pair of bytes.
+    context.add_byte_work(name.size() * pattern->size());
+    return match_glob(*pattern, name);
   }
 };
 

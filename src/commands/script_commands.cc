@@ -8,11 +8,16 @@
 #include "commands/log_space.h"
 #include "commands/script_engine.h"
 #include "commands/scripting/stored_code.h"
+#include "commands/work_costs.h"
+#include "store/keyspace_reader.h"
 
 namespace keelkv::commands {
 namespace {
 
 using scripting::CompiledScript;
+
+// SCRIPT FLUSH deletes all scripts in one record, and pauses the shard meanwhile.
+constexpr std::size_t kMaxStoredCodeCount = 100'000;
 
 [[noreturn]] void throw_no_script_error() { throw_error("NOSCRIPT No matching script."); }
 
@@ -61,16 +66,24 @@ void execute_evalsha(CommandContext& context) {
   context.environment.get_script_engine().run_script(context, *script, invocation);
 }
 
+void check_space_for_script(const CommandContext& context) {
+  if (context.environment.get_log_space_level() != SpaceLevel::kAvailable)
+    throw_error("{}", kLogSpaceError);
+  if (store::KeyspaceReader(context.transaction).count_metadata_keys() >= kMaxStoredCodeCount) {
+    throw_error(
+        "ERR the shard has reached its limit of about {} scripts and functions; use SCRIPT FLUSH",
+        kMaxStoredCodeCount);
+  }
+}
+
 void execute_script_load(CommandContext& context) {
   CompiledScript& script = context.environment.get_script_engine().compile_script(
       context.environment, context.arguments[2]);
   if (context.transaction.is_read_only()) {
     script.is_local = true;
   } else {
-    if (context.environment.get_log_space_level() != SpaceLevel::kAvailable &&
-        !scripting::find_stored_script(context.transaction, script.sha)) {
-      throw_error("{}", kLogSpaceError);
-    }
+    if (!scripting::find_stored_script(context.transaction, script.sha))
+      check_space_for_script(context);
     scripting::store_loaded_script(context.transaction, script);
   }
   context.reply.write_bulk_string(script.sha);
@@ -94,6 +107,9 @@ void execute_script_flush(CommandContext& context) {
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   if (reader.has_next()) throw_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
   ScriptEngine& engine = context.environment.get_script_engine();
+  if (!context.transaction.is_read_only())
+    context.add_work(kSortingWork *
+                     store::KeyspaceReader(context.transaction).count_metadata_keys());
   engine.clear_cache(context.environment);
   if (!context.transaction.is_read_only()) scripting::delete_stored_scripts(context.transaction);
   context.reply.write_ok();

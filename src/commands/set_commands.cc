@@ -144,7 +144,7 @@ void execute_sscan(CommandContext& context) {
   const auto scan_members = [&](const Key& key, std::uint64_t cursor, const ScanOptions& options,
                                 std::size_t& element_count) {
     return key.get_set()->scan(cursor, options.count, [&](std::string_view member) {
-      if (!options.matches_pattern(member)) return;
+      if (!options.matches_pattern(context, member)) return;
       context.reply.write_bulk_string(member);
       ++element_count;
     });

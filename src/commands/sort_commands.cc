@@ -94,6 +94,7 @@ std::optional<std::string_view> read_by_pattern(CommandContext& context, std::st
   const std::string name =
       std::string(pattern.substr(0, star_index)).append(element).append(suffix);
   context.add_work(2 * kLookupWork);
+  context.add_byte_work(pattern.size() + element.size());
   const CommandSpec& spec =
       *context.environment.get_command_table().find_command(context.arguments[0]);
   const std::array<std::string_view, 2> request{context.arguments[0], name};

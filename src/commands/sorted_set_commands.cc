@@ -274,7 +274,7 @@ void execute_zscan(CommandContext& context) {
   const auto scan = [&](const Key& key, std::uint64_t cursor, const ScanOptions& options,
                         std::size_t& element_count) {
     return key.get_sorted_set()->scan(cursor, options.count, [&](const ScoredMember& entry) {
-      if (!options.matches_pattern(entry.member)) return;
+      if (!options.matches_pattern(context, entry.member)) return;
       context.reply.write_bulk_string(entry.member);
       ++element_count;
       if (options.omits_values) return;

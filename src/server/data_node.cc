@@ -310,6 +310,7 @@ Status run_data_node(const config::Configuration& configuration,
 
   node.snapshots = std::make_shared<SnapshotContext>(configuration.snapshots, node.peer_context);
   node.snapshots->max_memory_bytes = node.self.max_memory_bytes;
+  node.snapshots->memory_budget = &node.memory_budget;
 
   DataNode data_node(node);
   KEELKV_RETURN_IF_ERROR(data_node.start());

@@ -259,10 +259,13 @@ Key EffectApplier::find_source_key(TableId table, std::string_view name) const {
 
 // Returns the work of `keyed` beyond kWorkPerEffect.
 std::size_t EffectApplier::estimate_value_work(const Key& key, const KeyedEffect& keyed) const {
-  const std::size_t work = key.exists() && key.entry_->is_compressed()
-                               ? estimate_block_work(*key.entry_, needs_value(keyed.effect)) +
-                                     estimate_change_work(Key(), keyed.effect)
-                               : estimate_change_work(key, keyed.effect);
+  // Each effect hashes the key's name for the digest.
+  constexpr std::size_t kHashedBytesPerWorkUnit = 256;
+  const std::size_t work = (key.location_.name.size() / kHashedBytesPerWorkUnit) +
+                           (key.exists() && key.entry_->is_compressed()
+                                ? estimate_block_work(*key.entry_, needs_value(keyed.effect)) +
+                                      estimate_change_work(Key(), keyed.effect)
+                                : estimate_change_work(key, keyed.effect));
   const auto* copy = std::get_if<effect::CopyFrom>(&keyed.effect);
   const auto* rename = std::get_if<effect::RenameFrom>(&keyed.effect);
   if (copy == nullptr && rename == nullptr) return work;

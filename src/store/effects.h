@@ -146,6 +146,7 @@ class EffectWriter {
  public:
   std::string_view get_bytes() const { return buffer_; }
   std::size_t get_size() const { return buffer_.size(); }
+  std::size_t get_capacity() const { return buffer_.capacity(); }
 
   bool is_previous_key(TableId table, std::string_view name) const {
     return has_key_ && table == table_ && name == get_bytes().substr(name_offset_, name_size_);

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/threshold.h"
+#include "base/work_monitor.h"
 #include "store/key_writer_inline.h"
 
 namespace keelkv::store {
@@ -33,6 +34,15 @@ void check_range(const Entry* entry, std::size_t first, std::size_t count) {
                size);
 }
 
+// A buffer with many changes doubles when it is full, which no later check could prevent.
+void announce_buffer_growth(const EffectWriter& buffer, std::size_t change_bytes) {
+  constexpr std::size_t kMinChangeCount = 8;
+  if (buffer.get_size() + change_bytes > buffer.get_capacity() &&
+      buffer.get_size() >= kMinChangeCount * change_bytes) {
+    announce_allocation(2 * buffer.get_capacity());
+  }
+}
+
 // The inverse of a change holds the elements that it has removed or replaced.
 void measure_change(const Value& value, std::size_t old_bytes, std::size_t inverse_bytes,
                     bool is_removal, SizeChange& size_change) {
@@ -45,6 +55,15 @@ void measure_change(const Value& value, std::size_t old_bytes, std::size_t inver
 }
 
 }  // namespace
+
+// The work of a smaller change is part of that of its arguments.
+inline void ElementWriter::meter_change(std::size_t byte_count) const {
+  if (byte_count >= kKiB && expansion_meter_ != nullptr) [[unlikely]] {
+    expansion_meter_->record_change(byte_count);
+    announce_buffer_growth(state_.effects, byte_count);
+    announce_buffer_growth(state_.undo_log.get_inverse_writer(), byte_count);
+  }
+}
 
 template <typename AnyChange>
 auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
@@ -60,11 +79,17 @@ auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
   const std::size_t effects_bytes = state_.effects.get_size();
   log_effect(key, change);
   EffectWriter* inverse = is_replaying_ ? nullptr : &state_.undo_log.get_inverse_writer();
+  const std::size_t inverse_offset = is_replaying_ ? 0 : inverse->get_size();
   const Value& value = *key.entry_->get_value();
   const std::size_t old_bytes = is_measuring_size_ ? value.get_memory_bytes() : 0;
   const Value::Outcome outcome = state_.change_value(key.location_, *key.entry_, change, inverse);
+  const std::size_t touched_bytes =
+      is_replaying_ ? 0
+                    : key.get_name().size() + (state_.effects.get_size() - effects_bytes) +
+                          (inverse->get_size() - inverse_offset);
   if (!outcome.is_changed) {
     state_.effects.truncate(effects_bytes);
+    meter_change(touched_bytes);
     return outcome;
   }
   if (!is_replaying_) {
@@ -83,6 +108,7 @@ auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
   } else {
     notify_change(key);
   }
+  meter_change(touched_bytes);
   return outcome;
 }
 

@@ -7,6 +7,20 @@
 
 namespace keelkv::store {
 
+// Learns of each compressed value that a lookup finds, and of each change of a large element. It
+// may throw to end the transaction's work.
+class ExpansionMeter {
+ public:
+  virtual void record_expansion(std::size_t logical_bytes) = 0;
+  // A write to a key that stays compressed still reads its block, and may copy it.
+  virtual void record_unexpanded_block(std::size_t block_bytes) = 0;
+  // A change has copied or hashed `byte_count` bytes, which may be far more than its arguments.
+  virtual void record_change(std::size_t byte_count) = 0;
+
+ protected:
+  ~ExpansionMeter() = default;
+};
+
 enum class ListEnd : std::uint8_t { kFront, kBack };
 
 // Changes parts of values for a Transaction. A primitive requires a key that has its type or is
@@ -56,7 +70,10 @@ class ElementWriter : public KeyWriter {
  protected:
   using KeyWriter::KeyWriter;
 
+  ExpansionMeter* expansion_meter_ = nullptr;
+
  private:
+  void meter_change(std::size_t byte_count) const;
   template <typename AnyChange>
   auto change_value(Key& key, ValueType type, AnyChange change);
 };

@@ -71,6 +71,11 @@ std::uint64_t KeyspaceReader::count_keys_in_slot(Slot slot) {
   return table == nullptr || !state_.keyspace.get_served_slots()[slot] ? 0 : table->keys.get_size();
 }
 
+std::size_t KeyspaceReader::count_metadata_keys() const {
+  const Table* table = state_.keyspace.find_table(kMetadataTable);
+  return table == nullptr ? 0 : table->keys.get_size();
+}
+
 std::uint64_t KeyspaceReader::scan_keys(std::uint64_t cursor, std::size_t count,
                                         std::vector<ScannedKey>& keys, std::optional<Slot> slot) {
   transaction_.depend_on_all_writes();

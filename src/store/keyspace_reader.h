@@ -21,6 +21,8 @@ class KeyspaceReader {
 
   std::uint64_t count_keys();
   std::uint64_t count_keys_in_slot(Slot slot);
+  // The result is for limits and estimates, so the transaction gains no dependency.
+  std::size_t count_metadata_keys() const;
   // Makes a replica's transaction wait if a key has expired about which the log says nothing yet,
   // so that its counts are not further behind than the primary's.
   void wait_for_logged_expiry();

@@ -41,17 +41,6 @@ struct TransactionResult {
   WaitReason wait_reason = WaitReason::kNone;
 };
 
-// Learns of each compressed value that a lookup finds, and may throw to end the lookup.
-class ExpansionMeter {
- public:
-  virtual void record_expansion(std::size_t logical_bytes) = 0;
-  // A write to a key that stays compressed still reads its block, and may copy it.
-  virtual void record_unexpanded_block(std::size_t block_bytes) = 0;
-
- protected:
-  ~ExpansionMeter() = default;
-};
-
 // Executes one command, MULTI/EXEC block or script. This class looks keys up, and begins and ends
 // the transaction. Its bases write, and track time and dependencies.
 //
@@ -147,7 +136,6 @@ class Transaction : public ElementWriter {
   void install_entry(const KeyLocation& location, const Entry* entry);
 
   const KeyLocation* located_key_ = nullptr;
-  ExpansionMeter* expansion_meter_ = nullptr;
   std::size_t inline_deletion_count_ = 0;
   std::size_t inline_deletion_bytes_ = 0;
   std::uint64_t lookup_count_ = 0;

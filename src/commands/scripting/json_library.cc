@@ -1,10 +1,48 @@
 // cjson, with guards. It builds its output outside the Lua heap, in a buffer with int sizes
 // (CVE-2022-24834), ends the process if that buffer cannot grow, and recurses as deep as told.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "commands/scripting/libraries.h"
 
-extern "C" int luaopen_cjson(lua_State* lua);
+struct strbuf_t;
+
+namespace {
+
+// cjson's encode() and decode() each own one buffer, which only their own errors free.
+constinit thread_local bool is_in_conversion = false;
+constinit thread_local strbuf_t* conversion_buffer = nullptr;
+
+}  // namespace
+
+// The linker's --wrap option sends cjson's calls here.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" {
+
+int luaopen_cjson(lua_State* lua);
+strbuf_t* __real_strbuf_new(std::size_t size);
+void __real_strbuf_init(strbuf_t* buffer, std::size_t size);
+void __real_strbuf_free(strbuf_t* buffer);
+
+strbuf_t* __wrap_strbuf_new(std::size_t size) {
+  strbuf_t* const buffer = __real_strbuf_new(size);
+  if (is_in_conversion) conversion_buffer = buffer;
+  return buffer;
+}
+
+void __wrap_strbuf_init(strbuf_t* buffer, std::size_t size) {
+  __real_strbuf_init(buffer, size);
+  if (is_in_conversion) conversion_buffer = buffer;
+}
+
+void __wrap_strbuf_free(strbuf_t* buffer) {
+  if (buffer == conversion_buffer) conversion_buffer = nullptr;
+  __real_strbuf_free(buffer);
+}
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace keelkv::commands::scripting {
 namespace {
@@ -84,12 +122,29 @@ void disable_buffer_reuse(lua_State* lua) {
   lua_pushboolean(lua, 0);
 }
 
+// Calls the function that add_guard() has replaced, and tracks its buffer meanwhile.
+int run_conversion(lua_State* lua) {
+  is_in_conversion = true;
+  const absl::Cleanup end_conversion = [] {
+    is_in_conversion = false;
+    conversion_buffer = nullptr;
+  };
+  return call_guarded_function(lua);
+}
+
+void accept_any_argument(lua_State* /*lua*/) {}
+
 }  // namespace
+
+void free_json_buffer() {
+  if (conversion_buffer != nullptr) __real_strbuf_free(std::exchange(conversion_buffer, nullptr));
+}
 
 void push_json_library(lua_State* lua) {
   lua_pushcfunction(lua, luaopen_cjson);
   lua_call(lua, 0, 1);
-  add_guard<check_encode_argument>(lua, "encode");
+  add_guard<check_encode_argument, run_conversion>(lua, "encode");
+  add_guard<accept_any_argument, run_conversion>(lua, "decode");
   add_guard<check_depth_setting>(lua, "encode_max_depth");
   add_guard<check_depth_setting>(lua, "decode_max_depth");
   add_guard<check_sparseness_settings>(lua, "encode_sparse_array");

@@ -20,16 +20,24 @@ void push_struct_library(lua_State* lua);
 // Gives the global `cjson` its default settings.
 void restore_json_settings(lua_State* lua);
 
+// Frees the buffer of this thread's running cjson.encode() or cjson.decode(), if there is one. Call
+// it only when a Lua allocation fails, which ends that function at once.
+void free_json_buffer();
+
+inline int call_guarded_function(lua_State* lua) {
+  return lua_tocfunction(lua, lua_upvalueindex(2))(lua);
+}
+
 // Wraps the C function `name` of the table on top of the stack, which has at most one upvalue, so
 // that kGuard checks or corrects its arguments first.
-template <void (*kGuard)(lua_State*)>
+template <void (*kGuard)(lua_State*), lua_CFunction kCall = call_guarded_function>
 void add_guard(lua_State* lua, const char* name) {
   lua_getfield(lua, -1, name);
   if (lua_getupvalue(lua, -1, 1) == nullptr) lua_pushnil(lua);
   lua_insert(lua, -2);
   const lua_CFunction call_with_guard = [](lua_State* state) {
     kGuard(state);
-    return lua_tocfunction(state, lua_upvalueindex(2))(state);
+    return kCall(state);
   };
   lua_pushcclosure(lua, call_with_guard, 2);
   lua_setfield(lua, -2, name);

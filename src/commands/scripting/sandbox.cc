@@ -201,9 +201,12 @@ void* Sandbox::allocate_memory(void* sandbox, void* block, std::size_t old_size,
   if (size == 0) {
     std::free(block);
   } else {
-    if (size > old_size && !self.may_grow_heap(size - old_size)) return nullptr;
-    result = block == nullptr ? std::malloc(size) : std::realloc(block, size);
-    if (result == nullptr) return nullptr;
+    if (size <= old_size || self.may_grow_heap(size - old_size))
+      result = block == nullptr ? std::malloc(size) : std::realloc(block, size);
+    if (result == nullptr) {
+      free_json_buffer();
+      return nullptr;
+    }
   }
   self.heap_bytes_ += size - old_size;
   if ((size | old_size) >= LargeBlockCounter::kMinBlockBytes) [[unlikely]] {

@@ -85,9 +85,8 @@ void execute_clusterscan(CommandContext& context) {
   }
   std::vector<std::string_view> names;
   for (const store::ScannedKey& key : keys) {
-    context.add_work(2 +
-                     (key.name.size() * options.pattern.value_or("").size() / kBytesPerWorkUnit));
-    if (options.type.value_or(key.type) == key.type && options.matches_pattern(key.name))
+    context.add_work(2);
+    if (options.type.value_or(key.type) == key.type && options.matches_pattern(context, key.name))
       names.push_back(key.name);
   }
   write_page(context, cursor.slot < end_slot ? std::optional(cursor) : std::nullopt, names);

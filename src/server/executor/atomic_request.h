@@ -22,7 +22,8 @@ struct AtomicRequest {
   bool is_single_command() const { return !is_block() && token == nullptr; }
   // Scripts and blocks can contain any amount of work, so they have a time limit.
   bool has_time_limit() const {
-    return is_block() || (spec->categories & commands::kScriptingCategory) != 0;
+    return is_block() ||
+           ((spec->categories & commands::kScriptingCategory) != 0 && !spec->only_deletes);
   }
   // Returns false for a block with a connection command.
   bool is_repeatable() const;

@@ -8,6 +8,7 @@
 namespace keelkv::server {
 namespace {
 
+constexpr double kHighPressureRatio = 0.8;
 constexpr double kNearLimitRatio = 0.95;
 // A change of memory is reported once it is this part of the limit.
 constexpr double kReportedChangeRatio = 0.01;
@@ -24,10 +25,10 @@ constexpr Duration kMaxPacedReleaseDuration = 15s;
 constexpr Duration kEvictionInterval = 10ms;
 
 store::MemoryPressure classify_memory_use(double used_ratio) {
-  constexpr double kHighRatio = 0.8;
   constexpr double kCriticalRatio = 0.92;
   if (used_ratio >= kCriticalRatio) return store::MemoryPressure::kCritical;
-  return used_ratio >= kHighRatio ? store::MemoryPressure::kHigh : store::MemoryPressure::kNone;
+  return used_ratio >= kHighPressureRatio ? store::MemoryPressure::kHigh
+                                          : store::MemoryPressure::kNone;
 }
 
 // A session has up to eight buffers. Those of all sessions may keep a quarter of the free memory.
@@ -62,6 +63,8 @@ void MemoryMonitor::sample_memory() {
   }
   const std::uint64_t total_bytes = std::max(used_bytes, resident_bytes);
   node_.is_near_memory_limit = total_bytes >= kNearLimitRatio * limit_bytes;
+  node_.compression.bytes_until_pressure =
+      static_cast<std::int64_t>((kHighPressureRatio * limit_bytes) - used_bytes);
   node_.compression.pressure = classify_memory_use(static_cast<double>(used_bytes) / limit_bytes);
 
   // The workers read this for every request, so it is written only when it changes.

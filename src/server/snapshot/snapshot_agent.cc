@@ -145,7 +145,7 @@ void SnapshotAgent::consider_snapshot() {
       is_requested_ = false;
       job_ = std::make_unique<SnapshotJob>(
           loop_, shard_, make_transfer_options(std::move(permit), /*min_snapshot_lsn=*/0),
-          newest_snapshot_.lsn,
+          newest_snapshot_.lsn, context_.memory_budget,
           [this](Result<std::uint64_t> size_bytes) { handle_job_result(std::move(size_bytes)); });
     }
   }

@@ -19,6 +19,7 @@ struct SnapshotContext {
   config::SnapshotSettings settings;
   io::PeerContext peer_context;
   std::uint64_t max_memory_bytes = UINT64_MAX;
+  MemoryBudget* memory_budget = nullptr;
   TransferLimiter uploads;
   TransferLimiter loads;
   TransferLimiter disposals;  // This counts the databases that are being freed.

@@ -40,13 +40,15 @@ bool is_needed_to_resume_log(const log::SessionStatus& status, log::Position pos
 }  // namespace
 
 SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options,
-                         Lsn confirmed_lsn, Callback callback)
+                         Lsn confirmed_lsn, MemoryBudget* budget, Callback callback)
     : shard_(shard),
       callback_(std::move(callback)),
       position_(select_cut(shard.get_log_session())),
       epoch_at_cut_(shard.get_epoch()),
       is_cut_confirmed_(confirmed_lsn == position_.lsn),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
+      budget_(budget),
+      queue_memory_(budget, MemoryUse::kRead),
       writer_(shard.get_database(), {.partition_count = shard::kSnapshotPartitionCount,
                                      .step_cost_bytes = kStepCostBytes,
                                      .cluster_version = shard.get_cluster_version()}),
@@ -63,12 +65,16 @@ void SnapshotJob::resume() {
   if (auto result = uploader_.poll()) return finish(*std::move(result));
   if (Status status = check_cut(); !status) return finish(std::unexpected(status.error()));
 
+  if (Status status = reserve_queue_memory(); !status)
+    return finish(std::unexpected(status.error()));
+
   const bool may_scan = !writer_.is_complete() && uploader_.get_queued_bytes() < kPauseQueuedBytes;
   if (may_scan) {
     writer_.run_step();
     last_step_time_ = MonotonicClock::now();
   }
   while (auto section = writer_.take_section()) uploader_.add_section(*std::move(section));
+  if (may_scan) scanned_queue_bytes_ = uploader_.get_queued_bytes();
   if (Status status = publish_when_confirmed(); !status)
     return finish(std::unexpected(status.error()));
 
@@ -96,6 +102,26 @@ Status SnapshotJob::check_cut() {
                       kMaxQueuedBytes);
   }
   return {};
+}
+
+// Only what writes add can fail the job, because a full node must be able to take a snapshot,
+// however large its elements are.
+Status SnapshotJob::reserve_queue_memory() {
+  const std::size_t queued_bytes = uploader_.get_queued_bytes();
+  if (queued_bytes <= scanned_queue_bytes_ + kPauseQueuedBytes) {
+    queue_memory_.resize(0);
+    return {};
+  }
+  // The queue outlives a failed job for a moment, so it must leave as much free as it takes.
+  const std::size_t needed_bytes = queued_bytes - scanned_queue_bytes_ - kPauseQueuedBytes;
+  if (queue_memory_.try_resize(needed_bytes) &&
+      (budget_ == nullptr ||
+       std::cmp_less_equal(needed_bytes, budget_->get_available_bytes(MemoryUse::kRead)))) {
+    return {};
+  }
+  return make_error(ErrorCode::kNoSpace,
+                    "the upload is {} bytes behind the writes, which do not fit into max_memory",
+                    queued_bytes);
 }
 
 Status SnapshotJob::publish_when_confirmed() {

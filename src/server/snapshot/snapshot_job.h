@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/memory_budget.h"
 #include "io/event_loop.h"
 #include "server/snapshot/snapshot_transfers.h"
 #include "shard/shard.h"
@@ -19,8 +20,9 @@ class SnapshotJob {
   using Callback = std::function<void(Result<std::uint64_t> size_bytes)>;
 
   // `confirmed_lsn` is that of the last snapshot that the copy has loaded or published.
+  // `budget` may be null.
   SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options, Lsn confirmed_lsn,
-              Callback callback);
+              MemoryBudget* budget, Callback callback);
 
   log::Position get_position() const { return position_; }
   UnixMilliseconds get_timestamp() const { return timestamp_; }
@@ -29,6 +31,7 @@ class SnapshotJob {
  private:
   void resume();
   Status check_cut();
+  Status reserve_queue_memory();
   Status publish_when_confirmed();
   void finish(Result<std::uint64_t> size_bytes);
 
@@ -43,6 +46,9 @@ class SnapshotJob {
   bool is_publishing_ = false;
   MonotonicTime last_step_time_ = start_time_;
 
+  const MemoryBudget* const budget_;
+  MemoryReservation queue_memory_;
+  std::size_t scanned_queue_bytes_ = 0;  // The last step of the scan left this much in the queue.
   store::SnapshotWriter writer_;
   SnapshotUploader uploader_;
   io::BackgroundJob step_job_;

@@ -24,6 +24,9 @@ struct CompressionContext {
   std::size_t max_task_count = 1;
 
   std::atomic<MemoryPressure> pressure = MemoryPressure::kNone;
+  // Expansions raise `pressure` themselves once they have taken this much, because the thread that
+  // measures the memory can be late.
+  std::atomic<std::int64_t> bytes_until_pressure = INT64_MAX;
   std::atomic<std::size_t> task_count = 0;
   DictionaryTrainer trainer = {};
   RejectionFilter rejection_filter = {};

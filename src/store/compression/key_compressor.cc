@@ -131,6 +131,11 @@ void KeyCompressor::assist_after_writes() {
   }
   if (context_ == nullptr) return;
   const std::size_t memory_bytes = state_.allocator.get_memory_bytes();
+  if (const std::uint64_t count = state_.key_expander.get_total_expansion_count();
+      std::exchange(assisted_expansion_count_, count) != count &&
+      memory_bytes > assisted_memory_bytes_) [[unlikely]] {
+    count_expanded_bytes(memory_bytes - assisted_memory_bytes_);
+  }
   const MemoryPressure pressure = context_->pressure.load(std::memory_order_relaxed);
   if (pressure != MemoryPressure::kNone && memory_bytes > assisted_memory_bytes_ &&
       (pressure == MemoryPressure::kCritical || is_backlog_full() ||
@@ -141,6 +146,13 @@ void KeyCompressor::assist_after_writes() {
                            /*may_train=*/false);
   }
   assisted_memory_bytes_ = state_.allocator.get_memory_bytes();
+}
+
+void KeyCompressor::count_expanded_bytes(std::size_t byte_count) {
+  context_->bytes_until_pressure -= static_cast<std::int64_t>(byte_count);
+  if (context_->bytes_until_pressure > 0) return;
+  MemoryPressure expected = MemoryPressure::kNone;
+  context_->pressure.compare_exchange_strong(expected, MemoryPressure::kHigh);
 }
 
 void KeyCompressor::compress_all_keys() {

@@ -50,6 +50,7 @@ class KeyCompressor {
   std::optional<std::size_t> scan_next_keys(const Policy& policy, CompressionBatch& batch);
   void offer_entry(TableId table, Entry& entry, const Policy& policy, CompressionBatch& batch);
   bool is_backlog_full() const;
+  void count_expanded_bytes(std::size_t byte_count);
   void start_next_pass();
   void submit_batch();
   // Returns false if no result is ready.
@@ -76,6 +77,7 @@ class KeyCompressor {
   MonotonicTime next_partial_batch_time_;
   std::deque<BatchPointer> submitted_batches_;
   std::size_t assisted_memory_bytes_ = 0;
+  std::uint64_t assisted_expansion_count_ = 0;
   std::size_t recent_memory_bytes_ = 0;  // This is at most about a second old.
 };
 

@@ -17,8 +17,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "writes during slow snapshot exceed memory limit"
-
 
 def main():
     with Cluster(

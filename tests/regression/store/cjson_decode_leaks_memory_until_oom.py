@@ -13,7 +13,6 @@ import time
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, run_main
 from regression.store.store_helpers import call_checked, read_info
 
-KNOWN_ISSUE = "cjson decode leaks memory until oom"
 
 CALL_COUNT = 900
 SCRIPT = (

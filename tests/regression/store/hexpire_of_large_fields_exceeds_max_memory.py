@@ -14,7 +14,6 @@ import sys
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 from regression.store.store_helpers import read_peak_resident_bytes, store_with_retries
 
-KNOWN_ISSUE = "hexpire of large fields exceeds max memory"
 
 MAX_MEMORY_MIB = 256
 FIELD_COUNT = 2000

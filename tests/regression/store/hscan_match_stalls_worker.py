@@ -11,7 +11,6 @@ The control sends the same pattern with KEYS, against a key with that name.
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 from regression.store.store_helpers import call_checked, find_hash_tag, measure_stall_of_other_shard
 
-KNOWN_ISSUE = "hscan match stalls worker"
 
 MAX_LATENCY_S = 1
 

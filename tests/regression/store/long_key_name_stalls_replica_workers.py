@@ -10,7 +10,6 @@ The control uses a name of 100 bytes, and puts the 8 MiB into one member.
 from regression.scenario import IS_CONTROL, Cluster, run_main
 from regression.store.store_helpers import find_hash_tag, measure_stall_of_other_shard
 
-KNOWN_ISSUE = "long key name stalls replica workers"
 
 MAX_LATENCY_S = 1
 

@@ -10,7 +10,6 @@ The control loads one script 1,400,000 times.
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 from regression.store.store_helpers import call_pipeline, measure_stall_of_other_shard
 
-KNOWN_ISSUE = "script flush of many scripts stalls and fails"
 
 SCRIPT_COUNT = 1_400_000
 BATCH_SIZE = 5000

@@ -331,6 +331,26 @@ TEST_F(CompressionTest, ReplayAtTheMemoryLimitCompressesWithoutBackgroundThreads
   }
 }
 
+TEST_F(CompressionTest, ExpansionsRaiseThePressureWithoutAMeasurement) {
+  constexpr std::size_t kValueBytes = 20'000;
+  const auto replay_for_all_keys = [&](const auto& change) {
+    std::size_t peak_bytes = 0;
+    for (std::size_t index = 0; index < kKeyCount; ++index) {
+      const std::string name = fmt::format("{{a}}{}", index);
+      EffectWriter record;
+      record.write(get_key_slot(name), name, change);
+      EXPECT_TRUE(database_->apply_record(record.get_bytes()));
+      peak_bytes = std::max(peak_bytes, database_->get_memory_bytes());
+    }
+    return peak_bytes;
+  };
+  context_->pressure = MemoryPressure::kCritical;
+  replay_for_all_keys(effect::SetString{std::string(kValueBytes, 'x')});
+  context_->pressure = MemoryPressure::kNone;
+  context_->bytes_until_pressure = kMiB;
+  EXPECT_LT(replay_for_all_keys(effect::WriteRange{0, "y"}), kKeyCount * kValueBytes / 4);
+}
+
 TEST_F(CompressionTest, DictionaryFollowsAChangeOfTheSchemaAndTheOldOneIsFreed) {
   for (std::uint64_t round = 0; round < 40; ++round) {
     write_records(/*schema=*/round < 2 ? 0 : 1);

@@ -391,14 +391,16 @@ TEST_F(DatabaseTest, DamagedEffectsAreRefusedOrAppliedButNeverAbort) {
   }
 }
 
-// Release 0.3 could log such a record. The slow-record list spares the test its allocation.
+// Release 0.3 could log such a record.
 TEST_F(DatabaseTest, WriteBeyondFourGibibytesIsNotCorruption) {
+  if (KEELKV_USE_JEMALLOC == 0) GTEST_SKIP() << "a sanitizer multiplies the 4 GiB of this test";
+  constexpr std::size_t kOffset = (4 * kGiB) + 1;
   EffectWriter writer;
-  writer.write(get_key_slot("bits"), "bits", effect::WriteRange{5 * kGiB, "x"});
-  std::vector<std::string> slow_records;
-  const std::string_view record = writer.get_bytes();
-  EXPECT_TRUE(database_.apply_records({&record, 1}, &slow_records));
-  EXPECT_EQ(slow_records.size(), 1);
+  writer.write(get_key_slot("bits"), "bits", effect::WriteRange{kOffset, "x"});
+  ASSERT_TRUE(database_.apply_record(writer.get_bytes()));
+  execute([](Transaction& transaction) {
+    EXPECT_EQ(transaction.open("bits").get_string().substr(kOffset), "x");
+  });
 }
 
 }  // namespace
