@@ -15,6 +15,7 @@ Ownership is in each shard's log, and the controller compared it with the map on
 
 - **A shard does not serve a slot that a more recent map gives away.** The map is more recent if its `next_move_id` exceeds the shard's last
   move and the slot is not moving. The check is in `Router`, so it holds from the first request after the election.
+  A test that rolled back both the map and the source showed that this was not enough, so the topology also takes the slots of a reachable shard with a later move.
 - **The controller reconciles** (`planning/slot_repair.cc`), once every shard has a primary and the map has not changed for 2 s. The map first follows
   the shards, because it can be the side that was rolled back, and moves that cannot end are erased. `CorrectSlots` then drops a slot that another
   primary owns, or grants one that every primary denies. A primary ignores it if it has finished another move since its report.

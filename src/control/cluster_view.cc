@@ -33,11 +33,12 @@ class PositionOrder {
   log::Position make_commit_key(const CopyStatus& copy) const {
     return make_key({copy.commit_epoch, copy.commit_lsn});
   }
-  // Precondition: `copies` is not empty.
+  // Of equal copies, one without an epoch comes last: release 0.3 cannot save a replica of the
+  // system shard. Precondition: `copies` is not empty.
   LocatedCopy select_newest(const std::vector<LocatedCopy>& copies) const {
     return std::ranges::max(copies, {}, [this](const LocatedCopy& copy) {
       return std::tuple(make_commit_key(*copy.status), !copy.status->is_stalled,
-                        count_voting_members(*copy.status));
+                        copy.status->commit_epoch != 0, count_voting_members(*copy.status));
     });
   }
 

@@ -97,7 +97,8 @@ struct Topology {
   // Index in `shards` of the owner of each slot.
   std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);
   std::set<ShardId> growing_shards;  // A resharding has yet to move slots to these.
-  // The map has the outcome of every move below `next_move_id`, except those of `moving_slots`.
+  // `shard_index_by_slot` has the outcome of every move below `next_move_id`, except those of
+  // `moving_slots`.
   std::uint64_t next_move_id = 0;
   SlotSet moving_slots;
   std::vector<SiteView> site_views;  // This is empty below cluster version 2.

@@ -96,6 +96,31 @@ void list_new_shards(const ClusterMap& map, const ClusterView& view, Topology& t
   }
 }
 
+void assign_slots(const std::vector<SlotRange>& ranges, std::size_t shard_index,
+                  Topology& topology) {
+  for (const SlotRange& range : ranges) {
+    std::fill_n(topology.shard_index_by_slot.begin() + range.first, range.last - range.first + 1,
+                shard_index);
+  }
+}
+
+// A shard that has finished a move whose outcome the map lacks knows its slots better. If a forced
+// recovery has rolled back both the map and the source, only that keeps the source from serving.
+void apply_unrecorded_moves(const ClusterMap& map, const ClusterView& view, Topology& topology) {
+  std::multimap<std::uint64_t, std::pair<std::size_t, const CopyStatus*>> shards_by_move;
+  for (std::size_t index = 0; index < topology.shards.size(); ++index) {
+    const std::optional<LocatedCopy> copy = view.find_newest_copy(topology.shards[index].id);
+    const std::uint64_t move_id = copy ? copy->status->finished_move_id : 0;
+    if (move_id >= map.cluster.next_move_id || map.slot_moves.contains(move_id)) {
+      shards_by_move.emplace(move_id, std::pair(index, copy->status));
+    }
+  }
+  for (const auto& [move_id, shard] : shards_by_move) {
+    assign_slots(shard.second->owned_slots, shard.first, topology);
+    topology.moving_slots &= ~make_slot_set(shard.second->owned_slots);
+  }
+}
+
 }  // namespace
 
 Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
@@ -116,10 +141,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
 
   const auto election_orders = compute_election_orders(map);
   for (const auto& [id, shard] : map.shards) {
-    for (const SlotRange& range : shard.slots) {
-      std::fill_n(topology.shard_index_by_slot.begin() + range.first, range.last - range.first + 1,
-                  topology.shards.size());
-    }
+    assign_slots(shard.slots, topology.shards.size(), topology);
     ShardRoute& route = topology.shards.emplace_back(build_route(cluster_name, map, view, shard));
     select_primary(route, shard, view, previous.find_shard(id));
     avoid_isolated_primary(route, self.name);
@@ -134,6 +156,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   }
   topology.next_move_id = map.cluster.next_move_id;
   topology.moving_slots = list_moving_slots(map);
+  apply_unrecorded_moves(map, view, topology);
   topology.growing_shards = list_growing_shards(map);
   list_new_shards(map, view, topology);
   topology.site_views = build_site_views(map, view, topology, election_orders, self.name);

@@ -34,7 +34,8 @@ const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
 }
 
 bool Router::has_missed_move_of(Slot slot) const {
-  return !get_topology().moving_slots[slot] &&
+  // A frozen slot waits for the outcome of its move.
+  return !get_topology().moving_slots[slot] && shard_->get_slot_ownership().is_served(slot) &&
          shard_->get_slot_ownership().get_state().finished.attempt.move_id <
              get_topology().next_move_id;
 }

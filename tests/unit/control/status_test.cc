@@ -79,6 +79,23 @@ TEST(Topology, RoutesEverySlotAndGivesEachCopyItsOwnId) {
   EXPECT_EQ(topology.local_copies.at(1).preference_rank, 0U);
 }
 
+TEST(Topology, RoutesToTheTargetOfAMoveThatTheMapAndTheSourceHaveLost) {
+  for (const bool is_move_in_map : {false, true}) {
+    ModelCluster cluster(2, 1);
+    const std::uint64_t move_id = cluster.map.cluster.next_move_id;
+    cluster.set_owned_slots(1, SlotSet(cluster.get_owned_slots(1)).set(0), move_id);
+    cluster.run_step();
+    cluster.map.shards.at(0).slots = {{0, 8191}};
+    cluster.map.shards.at(1).slots = {{8192, kSlotCount - 1}};
+    cluster.map.cluster.next_move_id = move_id + (is_move_in_map ? 1 : 0);
+    if (is_move_in_map) cluster.map.apply_change(SlotMove{move_id, 0, 1, {{0, 0}}});
+    const Topology topology = build_for_node(cluster, "data-a1");
+    EXPECT_EQ(topology.find_slot_owner(0)->id, 1U);
+    EXPECT_EQ(topology.find_slot_owner(1)->id, 0U);
+    EXPECT_FALSE(topology.moving_slots[0]);
+  }
+}
+
 TEST(Topology, KeepsTheLastPrimaryAndIgnoresOlderEpochs) {
   ModelCluster cluster(1, 1);
   const ClusterView old_view = cluster.view;
@@ -230,6 +247,9 @@ TEST_F(UnsavedReplica, IsComparedByLsnIfItReportsNoEpoch) {
   EXPECT_EQ(find_unsaved_node(), "");
   get_copy("data-c1").commit_lsn = 101;
   EXPECT_EQ(find_unsaved_node(), "data-c1");
+  get_copy("data-a1").commit_epoch = 0;
+  get_copy("data-a1").commit_lsn = get_copy("data-b1").commit_lsn = 101;
+  EXPECT_EQ(find_unsaved_node(), "data-b1");
 }
 
 TEST(Diagnosis, DamagedMemberNeedsEveryLogNodeOfTwoSites) {
