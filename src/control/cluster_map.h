@@ -86,12 +86,22 @@ struct SlotMove {
   bool operator==(const SlotMove&) const = default;
 };
 
+// What the running rebalancing has yet to do with the primaries.
+enum class PrimaryRebalancing : std::uint8_t {
+  kChoose,  // Chooses the preferred nodes. This is also what older releases do.
+  kNone,    // An operator has chosen preferred nodes since it began.
+  kChooseAndHandOver,
+  kHandOver,  // It ends when the preferred nodes have the primaries.
+};
+
 struct ClusterRecord {
+  static constexpr std::size_t kReleasedFieldCount = 5;
   std::string id;  // It is empty until the cluster is initialized.
   std::uint32_t target_shard_count = 0;
   ShardId next_shard_id = 0;
   std::uint64_t next_move_id = 1;
   bool is_rebalancing = false;
+  PrimaryRebalancing primary_rebalancing = PrimaryRebalancing::kChoose;
 
   bool operator==(const ClusterRecord&) const = default;
 };

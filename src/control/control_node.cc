@@ -362,7 +362,7 @@ void ControlNode::run_tick() {
   local_status_.mark_stalled_copies(MonotonicClock::now());
   local_status_.set_path_delays(lease_table_.list_path_delays());
   report_pauses();
-  peers_.set_confirmed_cluster_id(is_map_confirmed() ? get_map().cluster.id : "");
+  peers_.set_confirmed_map(is_map_confirmed() ? &get_map() : nullptr);
   exchange_.run_tick();
   if (!view_.has_current_details) return;
   lag_monitor_.update_view(view_, MonotonicClock::now());

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "config/quantity.h"
+#include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 
@@ -194,6 +195,15 @@ class Diagnosis {
   }
 
   void check_node(const NodeRecord& node) {
+    if (is_removal_blocked(state_.map, view_, node)) {
+      add_node_problem(
+          node.name,
+          fmt::format(
+              "its removal waits, because no reachable node of site {} has room for its shards",
+              node.site),
+          "add a node to that site or enlarge one, or cancel the removal with `keelkv cluster "
+          "add-node`");
+    }
     const NodeView& view = view_.get_node(node.name);
     if (!view.is_reachable) return report_unreachable_node(node);
     if (view.quarantined_log_count > 0) {
@@ -225,6 +235,14 @@ class Diagnosis {
     if (shard.state == ShardState::kCreating) {
       return add_shard_problem(shard.id, "the log is not created yet",
                                "creation needs the log node of every site; start them");
+    }
+    for (const CopyRecord& copy : shard.copies) {
+      if (view_.get_node(copy.node).is_reachable &&
+          view_.find_copy(copy.node, shard.id) == nullptr) {
+        add_shard_problem(shard.id, fmt::format("the copy on {} does not run", copy.node),
+                          "wait if that node has just started; otherwise see `keelkv cluster "
+                          "status` on it, and check its configuration file");
+      }
     }
     for (const auto& [node, copy] : view_.list_copies(shard.id)) {
       if (copy->is_stalled) {

@@ -60,7 +60,15 @@ void PeerConnections::require_version(ClusterVersion version) {
   context_.versions->require_cluster_version(version);
 }
 
-void PeerConnections::set_confirmed_cluster_id(const std::string& cluster_id) {
+void PeerConnections::set_confirmed_map(const ClusterMap* map) {
+  member_shards_.clear();
+  if (map != nullptr) {
+    for (const auto& [id, log] : map->logs) {
+      if (id != kSystemShardId && map->shards.at(id).state == ShardState::kCreating) continue;
+      for (const std::string& node : log.nodes) member_shards_[node].push_back(id);
+    }
+  }
+  const std::string cluster_id = map != nullptr ? map->cluster.id : "";
   if (std::exchange(cluster_id_, cluster_id) == cluster_id) return;
   for (const auto& [name, peer] : peers_) poll_log_node(name);
 }
@@ -259,7 +267,10 @@ void PeerConnections::finish_requests_to(const std::string& node,
 
 void PeerConnections::poll_log_node(const std::string& node) {
   if (io::PeerChannel* channel = find_channel(node, NodeRole::kLog)) {
-    channel->send_message(log::LogNodeStatusRequest{required_version_, cluster_id_});
+    channel->send_message(log::LogNodeStatusRequest{.required_version = required_version_,
+                                                    .cluster_id = cluster_id_,
+                                                    .member_shards = member_shards_[node],
+                                                    .is_map_unconfirmed = cluster_id_.empty()});
   }
 }
 

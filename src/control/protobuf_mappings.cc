@@ -15,7 +15,7 @@ KEELKV_MAP_STRUCT(control::ShardRecord, ShardRecord, id, state, initial_slots, s
 KEELKV_MAP_STRUCT(control::LogRecord, LogRecord, id, nodes, incoming_node);
 KEELKV_MAP_STRUCT(control::SlotMove, SlotMove, id, source, target, slots);
 KEELKV_MAP_STRUCT(control::ClusterRecord, ClusterRecord, id, target_shard_count, next_shard_id,
-                  next_move_id, is_rebalancing);
+                  next_move_id, is_rebalancing, primary_rebalancing);
 KEELKV_MAP_STRUCT(control::EraseNode, EraseNode, name);
 KEELKV_MAP_STRUCT(control::EraseShard, EraseShard, id);
 KEELKV_MAP_STRUCT(control::EraseSlotMove, EraseSlotMove, id);

@@ -135,6 +135,7 @@ Json describe_cluster(const ClusterState& state) {
   return {{"name", state.configuration.cluster.name},
           {"reported_by", state.reporting_node},
           {"is_initialized", map.is_initialized()},
+          {"is_map_confirmed", state.is_map_confirmed},
           {"version", get_version_number(map.get_version())},
           {"newest_version", get_version_number(kNewestClusterVersion)},
           {"controller", controller ? Json(controller->node) : Json()},

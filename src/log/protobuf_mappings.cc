@@ -7,7 +7,8 @@
 
 namespace keelkv {
 
-KEELKV_MAP_STRUCT(log::LogNodeStatusRequest, LogNodeStatusRequest, required_version, cluster_id);
+KEELKV_MAP_STRUCT(log::LogNodeStatusRequest, LogNodeStatusRequest, required_version, cluster_id,
+                  member_shards, is_map_unconfirmed);
 KEELKV_MAP_STRUCT(log::LogNodeStatus, LogNodeStatus, disk_used_bytes, disk_capacity_bytes,
                   is_disk_full, damaged_file_count, shards, held_shards, certificate_expiry_time,
                   quarantined_log_count, stored_bytes, release, supported_version, stored_version,

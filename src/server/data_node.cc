@@ -169,7 +169,11 @@ class DataNode final : public control::DataNodeHost {
   void apply_memory_headroom(const control::MemoryHeadroom& headroom) override {
     run_on_workers(node_, [headroom](Worker& worker) {
       for (const auto& [port_index, port] : worker.get_ports()) {
-        if (headroom.contains(port_index)) port->set_memory_headroom(headroom.at(port_index));
+        const auto entry = headroom.find(port_index);
+        if (entry == headroom.end()) continue;
+        port->set_memory_headroom(entry->second.write_bytes);
+        if (ShardCopy* copy = port->find_copy())
+          copy->set_import_headroom(entry->second.import_bytes);
       }
     });
   }

@@ -34,6 +34,7 @@ class ShardCopy final : private shard::ShardHost {
   std::function<void()> make_background_waker() const;
   // See shard::Shard::set_unloaded().
   void set_unloaded(bool is_unloaded);
+  void set_import_headroom(std::uint64_t bytes) { import_headroom_bytes_ = bytes; }
   void request_snapshot() { snapshots_.request_snapshot(); }
 
   // The result is current if no write is in flight, and otherwise as of an earlier call.
@@ -73,6 +74,7 @@ class ShardCopy final : private shard::ShardHost {
   void send_to_shard(ShardId shard_id, std::string message) override;
   void run_task(shard::TaskLength length, store::BackgroundTask task) override;
   shard::ReplayLimits get_replay_limits() override;
+  std::uint64_t get_import_headroom_bytes() const override { return import_headroom_bytes_; }
   void handle_memory_overflow(Lsn lsn) override;
   void dispose_database(std::unique_ptr<store::Database> database) override;
 
@@ -88,6 +90,7 @@ class ShardCopy final : private shard::ShardHost {
   io::BackgroundJob background_job_;
   io::Timer background_timer_;
   std::int64_t accounted_bytes_ = 0;
+  std::uint64_t import_headroom_bytes_ = UINT64_MAX;
   std::int64_t accounted_group_bytes_ = 0;
   DataStatistics committed_statistics_;
   std::optional<std::uint64_t> last_digest_;

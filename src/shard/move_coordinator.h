@@ -27,6 +27,11 @@ class MoveCoordinator {
   // Returns whether there is more to do at once.
   bool run_step();
 
+  std::string describe_problem(MonotonicTime now) const {
+    const std::string problem = source_.describe_problem(now);
+    return problem.empty() ? target_.describe_problem() : problem;
+  }
+
   MoveSource& get_source() { return source_; }
   const MoveSource& get_source() const { return source_; }
 

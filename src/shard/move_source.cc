@@ -34,6 +34,7 @@ constexpr Duration kAttemptRetryDelay = 100ms;
 constexpr Duration kOutcomeRequestInterval = 100ms;
 // One message carries all scripts and functions.
 constexpr std::size_t kMaxCodeBytes = 1 * kGiB;
+constexpr std::string_view kInterruptedReason = "the target was interrupted";
 constexpr std::string_view kOversizedCodeReason =
     "the scripts and functions exceed 1 GiB; run SCRIPT FLUSH";
 
@@ -149,8 +150,11 @@ void MoveSource::check_attempt(MonotonicTime now) {
 }
 
 void MoveSource::abandon_attempt(MonotonicTime now, std::string_view reason) {
-  log_warning("shard {}: restarting slot move {}: {}", context_.get_id(), attempt_->id.move_id,
-              reason);
+  // A target that waits for memory or disk space interrupts every attempt at its start.
+  if (attempt_->received_bytes > 0 || progress_->stall_reason != kInterruptedReason) {
+    log_warning("shard {}: restarting slot move {}: {}", context_.get_id(), attempt_->id.move_id,
+                reason);
+  }
   reach_injection_point("move_source_abandoned");
   set_writes_paused(false);
   next_attempt_time_ = std::max(now + kAttemptRetryDelay, attempt_->next_code_time);
@@ -261,7 +265,7 @@ void MoveSource::handle_reply(const ImportReply& reply, MonotonicTime now) {
     if (reply.outcome == ImportOutcome::kReceived) {
       handle_chunks_received(reply, now);
     } else {
-      abandon_attempt(now, "the target was interrupted");
+      abandon_attempt(now, kInterruptedReason);
     }
   }
 }

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kMinListedDuration = 500ms;
 // Covers the source's freeze, between this shard's permission and the request for the outcome.
 constexpr Duration kMaxKeylessPause = 250ms;
+// Attempts that end for lack of memory take only a small part of the time, and of the log.
+constexpr Duration kMinMemoryRetryDelay = 1s;
+constexpr int kMemoryRetryDelayPerImportTime = 10;
 
 }  // namespace
 
@@ -34,7 +37,14 @@ void MoveTarget::abandon_keyless_pause(MonotonicTime now) {
   resume_keyless_commands();
 }
 
+std::string MoveTarget::describe_problem() const {
+  if (!memory_retry_time_) return {};
+  return "a slot move waits for memory; delete keys of the moving slots, or give this shard's "
+         "nodes more memory";
+}
+
 void MoveTarget::end_term() {
+  memory_retry_time_.reset();
   import_.reset();
   first_import_time_.reset();
   resume_keyless_commands();
@@ -56,6 +66,7 @@ void MoveTarget::handle_chunk(const ImportChunk& chunk, MonotonicTime now) {
     send_reply({}, chunk.transfer, ImportOutcome::kInterrupted);
     return;
   }
+  if (!has_memory_for(chunk)) return postpone_import(chunk.transfer, now);
   if (chunk.code) {
     if (is_current) merge_code(*chunk.code, /*is_final=*/false);
     import_->code = *chunk.code;
@@ -86,6 +97,27 @@ void MoveTarget::handle_chunk(const ImportChunk& chunk, MonotonicTime now) {
   send_reply(dependency, chunk.transfer,
              status ? ImportOutcome::kReceived : ImportOutcome::kInterrupted, flushes,
              status && chunk.freeze_request && grant_freeze(*chunk.freeze_request, now));
+}
+
+// The reported headroom lags behind an import, so its growth counts against the initial headroom.
+bool MoveTarget::has_memory_for(const ImportChunk& chunk) const {
+  if (chunk.effects.empty()) return true;
+  const std::uint64_t memory_bytes = context_.database->get_memory_bytes();
+  const std::uint64_t growth_bytes =
+      memory_bytes - std::min(memory_bytes, import_->initial_memory_bytes);
+  return growth_bytes + chunk.effects.size() <= import_->headroom_bytes &&
+         chunk.effects.size() <= context_.host.get_import_headroom_bytes();
+}
+
+// Deletes the partial import, which would otherwise take its memory from the clients.
+void MoveTarget::postpone_import(const SlotTransfer& transfer, MonotonicTime now) {
+  log_warning("shard {}: slot move {} waits for memory: slots {} to {} need more than {} bytes",
+              context_.get_id(), transfer.attempt.move_id, transfer.slots.front().first,
+              transfer.slots.back().last, import_->headroom_bytes);
+  memory_retry_time_ = now + std::max(kMinMemoryRetryDelay,
+                                      kMemoryRetryDelayPerImportTime * (now - import_->start_time));
+  send_reply(supersede_import(transfer, /*is_importing=*/false), transfer,
+             ImportOutcome::kInterrupted);
 }
 
 // Scripts that a client has just flushed here must not return before it has reached the source.
@@ -139,6 +171,7 @@ bool MoveTarget::start_import(const ImportChunk& chunk, MonotonicTime now) {
   const SlotTransfer& transfer = chunk.transfer;
   const SlotOwnership& ownership = context_.slots;
   const SlotState& state = ownership.get_state();
+  if (memory_retry_time_ && now < *memory_retry_time_) return false;
   if (ownership.has_uncommitted_state() || transfer.attempt <= state.latest_import ||
       transfer.attempt.move_id <= state.finished.attempt.move_id ||
       (make_slot_set(transfer.slots) & make_slot_set(state.owned_slots)).any()) {
@@ -152,7 +185,10 @@ bool MoveTarget::start_import(const ImportChunk& chunk, MonotonicTime now) {
   if (chunk.code) merge_code(*chunk.code, /*is_final=*/false);
   supersede_import(transfer, /*is_importing=*/true);
   if (!first_import_time_) first_import_time_ = now;
-  import_ = {transfer.attempt, 0};
+  import_ = {.attempt = transfer.attempt,
+             .start_time = now,
+             .initial_memory_bytes = context_.database->get_memory_bytes(),
+             .headroom_bytes = context_.host.get_import_headroom_bytes()};
   reach_injection_point("move_target_started");
   return true;
 }
@@ -216,6 +252,7 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source
   merge_code(finish.code ? *finish.code : import_->code, /*is_final=*/true);
   import_.reset();
   first_import_time_.reset();
+  memory_retry_time_.reset();
   // They still wait until the new state has committed.
   resume_keyless_commands();
   return context_.execute_internal(

@@ -19,15 +19,23 @@ class MoveTarget {
   void tick(MonotonicTime now);
   void begin_term(MonotonicTime now) { reads_.record_read(now); }
   void end_term();
+  // Returns an empty string unless a move waits for memory.
+  std::string describe_problem() const;
 
  private:
   struct Import {
     MoveAttempt attempt;
     std::uint64_t chunk_count = 0;
     commands::scripting::ExportedCode code;
+    MonotonicTime start_time;
+    // Both are as of `start_time`.
+    std::uint64_t initial_memory_bytes = 0;
+    std::uint64_t headroom_bytes = 0;
   };
 
   bool start_import(const ImportChunk& chunk, MonotonicTime now);
+  bool has_memory_for(const ImportChunk& chunk) const;
+  void postpone_import(const SlotTransfer& transfer, MonotonicTime now);
   void merge_code(const commands::scripting::ExportedCode& code, bool is_final);
   bool grant_freeze(const FreezeRequest& request, MonotonicTime now);
   bool is_flush_pending(const FlushCounts& repeated_flushes);
@@ -45,6 +53,7 @@ class MoveTarget {
   std::optional<Import> import_;  // The import started in this term, and no chunk is missing.
   std::optional<MonotonicTime> first_import_time_;  // Each term resets this.
   std::optional<MonotonicTime> keyless_pause_deadline_;
+  std::optional<MonotonicTime> memory_retry_time_;  // An attempt of the move has lacked memory.
   KeyspaceReadMonitor reads_;
 };
 

@@ -99,9 +99,7 @@ class Shard final {
   // Takes what another shard passed to ShardHost::send_to_shard().
   void handle_move_message(std::string_view bytes) { moves_.handle_message(bytes); }
   // Returns why the move from this shard makes no progress, or an empty string.
-  std::string describe_move_problem() const {
-    return moves_.get_source().describe_problem(context_.now);
-  }
+  std::string describe_move_problem() const { return moves_.describe_problem(context_.now); }
 
   // --- State ---
 

@@ -54,6 +54,9 @@ class ShardHost {
     schedule_background_work();
   }
 
+  // Returns how much a slot move may add to this shard, on the fullest node that has a copy.
+  virtual std::uint64_t get_import_headroom_bytes() const { return UINT64_MAX; }
+
   virtual ReplayLimits get_replay_limits() { return {}; }
   // The record at `lsn` does not fit into memory. Keep the copy unloaded until it can be rebuilt
   // from a snapshot that includes the record.

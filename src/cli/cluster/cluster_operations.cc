@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr int kIdleTimePerRequestTime = 4;
 constexpr Duration kProgressInterval = 1s;
+constexpr Duration kCancellationDelay = 2s;
 constexpr Duration kUnreachableTimeout = 60s;
 // A handover or a forced recovery takes well under a second, or does not happen.
 constexpr Duration kElectionTimeout = 30s;
@@ -28,6 +29,7 @@ constexpr const char* kDataLossWarning =
     "Each of these shards continues from its most recent reachable log or replica.\n"
     "Later acknowledged writes would be lost. A missing member that returns with them only "
     "quarantines them.\n";
+constexpr const char* kOutdatedMapProgress = "waiting for the current cluster map";
 constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
 
 void print_text(std::string_view text) {
@@ -58,6 +60,13 @@ std::string describe_pending(std::size_t count, std::string_view what) {
   return count == 0 ? std::string() : fmt::format("{} {}", count, what);
 }
 
+// A node that is starting or cut off may show no change, or the state before it.
+bool has_current_map(const Json& status) {
+  const Json& cluster = status.at("cluster");
+  return cluster.at("is_initialized") && !cluster.at("controller").is_null() &&
+         cluster.value("is_map_confirmed", true);
+}
+
 std::string describe_missing_primaries(const Json& status) {
   if (!status.at("cluster").at("is_initialized")) return "waiting for the cluster map";
   const Json& shards = status.at("shards");
@@ -75,6 +84,7 @@ std::string describe_undiagnosed_shards(const Json& status) {
 }
 
 std::string describe_rebalancing(const Json& status) {
+  if (!has_current_map(status)) return kOutdatedMapProgress;
   if (!status.at("cluster").at("is_rebalancing")) return {};
   std::vector<std::string> counts;
   for (const Json& node : status.at("nodes")) {
@@ -379,8 +389,13 @@ Status ClusterOperations::add_node(const std::filesystem::path& configuration_fi
 Status ClusterOperations::remove_node(const std::string& name) {
   KEELKV_RETURN_IF_ERROR(start_change({"REMOVE-NODE", name}));
   KEELKV_RETURN_IF_ERROR(wait_until_done([&name](const Json& status) -> Result<std::string> {
+    if (!has_current_map(status)) return kOutdatedMapProgress;
     const Json* node = find_element(status.at("nodes"), "name", name);
     if (node == nullptr) return "";
+    if (!node->at("is_leaving")) {
+      return make_error(ErrorCode::kCancelled, "another command has cancelled the removal of {}",
+                        name);
+    }
     return fmt::format("{} still holds {} shards", name, node->at("shard_count").dump());
   }));
   print_text(fmt::format("Node {} has left the cluster, and can be stopped.\n", name));
@@ -391,9 +406,14 @@ Status ClusterOperations::reshard(std::uint32_t shard_count) {
   KEELKV_RETURN_IF_ERROR(start_change({"RESHARD", std::to_string(shard_count)}));
   KEELKV_RETURN_IF_ERROR(wait_until_done([shard_count](const Json& status) -> Result<std::string> {
     const Json& cluster = status.at("cluster");
-    if (cluster.at("is_resharding") || cluster.at("target_shard_count") != shard_count) {
-      return fmt::format("resharding to {} shards: {} slots to move",
-                         cluster.at("target_shard_count").dump(),
+    if (!has_current_map(status)) return kOutdatedMapProgress;
+    if (cluster.at("target_shard_count") != shard_count) {
+      return make_error(ErrorCode::kCancelled,
+                        "another command has changed the goal from {} to {} shards", shard_count,
+                        cluster.at("target_shard_count").dump());
+    }
+    if (cluster.at("is_resharding")) {
+      return fmt::format("resharding to {} shards: {} slots to move", shard_count,
                          cluster.at("slots_to_move").dump());
     }
     return describe_missing_primaries(status);
@@ -431,6 +451,7 @@ Status ClusterOperations::wait_until_done(const ProgressCheck& check,
   const bool uses_default = default_timeout && deadline_ == MonotonicTime::max();
   const MonotonicTime deadline = uses_default ? answer_time + *default_timeout : deadline_;
   MonotonicTime print_time = answer_time;
+  MonotonicTime uncancelled_time = answer_time;
   std::string printed_progress;
   for (Duration interval{};; std::this_thread::sleep_for(interval)) {
     const MonotonicTime request_time = MonotonicClock::now();
@@ -440,11 +461,19 @@ Status ClusterOperations::wait_until_done(const ProgressCheck& check,
     interval = std::clamp(kIdleTimePerRequestTime * (now - request_time), kPollInterval,
                           kProgressInterval);
     if (!status) {
+      uncancelled_time = now;
       if (now - answer_time < kUnreachableTimeout && now < deadline) continue;
       return std::unexpected(status.error());
     }
     answer_time = now;
-    KEELKV_ASSIGN_OR_RETURN(std::string progress, check(*status));
+    Result<std::string> outcome = check(*status);
+    // Another node's map may be a moment older than the change.
+    if (outcome || outcome.error().code != ErrorCode::kCancelled) {
+      uncancelled_time = now;
+    } else if (now - uncancelled_time < kCancellationDelay) {
+      continue;
+    }
+    KEELKV_ASSIGN_OR_RETURN(std::string progress, std::move(outcome));
     if (progress.empty()) return {};
     if (!status->at("problems").empty()) progress += "\n" + format_problems(*status);
     if (!progress.ends_with('\n')) progress += '\n';
@@ -454,7 +483,9 @@ Status ClusterOperations::wait_until_done(const ProgressCheck& check,
       print_time = now;
     }
     // A node that sees no controller may be cut off, and would never show the change.
-    if (status->at("cluster").at("controller").is_null()) client_.switch_node();
+    if (status->at("cluster").at("controller").is_null() ||
+        progress.starts_with(kOutdatedMapProgress))
+      client_.switch_node();
   }
 }
 

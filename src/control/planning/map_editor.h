@@ -33,11 +33,20 @@ class MapEditor {
     changes_.push_back(std::move(change));
   }
 
+  // Restarting a rebalancing keeps the handovers that an operator has requested.
   void set_rebalancing(bool is_rebalancing) {
+    using enum PrimaryRebalancing;
+    const PrimaryRebalancing previous = map_.cluster.primary_rebalancing;
+    const bool hands_over =
+        is_rebalancing && (previous == kChooseAndHandOver || previous == kHandOver);
+    set_rebalancing(is_rebalancing, hands_over ? kChooseAndHandOver : kChoose);
+  }
+
+  void set_rebalancing(bool is_rebalancing, PrimaryRebalancing primary_rebalancing) {
     ClusterRecord cluster = map_.cluster;
-    if (std::exchange(cluster.is_rebalancing, is_rebalancing) != is_rebalancing) {
-      apply_change(cluster);
-    }
+    cluster.is_rebalancing = is_rebalancing;
+    cluster.primary_rebalancing = primary_rebalancing;
+    if (cluster != map_.cluster) apply_change(cluster);
   }
 
  private:

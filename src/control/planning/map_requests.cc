@@ -149,12 +149,13 @@ Status apply_request(MapEditor& editor, const ClusterView&, const SetPreferredNo
     editor.apply_change(shard);
   }
   // Otherwise a rebalancing that waits for an unreachable node would later undo the choice.
-  editor.set_rebalancing(false);
+  if (editor.get_map().cluster.is_rebalancing)
+    editor.set_rebalancing(true, PrimaryRebalancing::kNone);
   return {};
 }
 
 Status apply_request(MapEditor& editor, const ClusterView&, const StartRebalancing&) {
-  editor.set_rebalancing(true);
+  editor.set_rebalancing(true, PrimaryRebalancing::kChooseAndHandOver);
   return {};
 }
 

@@ -126,6 +126,14 @@ const NodeRecord* Placement::find_log_destination(const std::string& site, Shard
       [this](const NodeRecord& node) { return get_log_node_cost(node); });
 }
 
+bool Placement::has_incoming_transfer(const std::string& site, NodeRole role) const {
+  return std::ranges::any_of(map_.nodes, [&](const auto& entry) {
+    const auto& [name, node] = entry;
+    return node.site == site && node.role == role && !node.is_leaving && view_.is_available(name) &&
+           totals_.at(name).incoming_count > 0;
+  });
+}
+
 void Placement::move_copy(ShardId shard_id, const std::string& source_node,
                           const NodeRecord& destination) {
   ShardRecord shard = map_.shards.at(shard_id);

@@ -36,6 +36,9 @@ class Placement {
   const NodeRecord* find_copy_destination(const std::string& site, const ShardRecord& shard) const;
   const NodeRecord* find_log_destination(const std::string& site, ShardId shard_id) const;
 
+  // Returns whether a node of `site` with `role` is receiving a copy or a log member.
+  bool has_incoming_transfer(const std::string& site, config::NodeRole role) const;
+
   // Adds a copy on `destination`, and marks the one on `source_node` as leaving.
   void move_copy(ShardId shard_id, const std::string& source_node, const NodeRecord& destination);
   void move_log_member(ShardId shard_id, const NodeRecord& destination);

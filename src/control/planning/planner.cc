@@ -13,17 +13,19 @@
 namespace keelkv::control {
 namespace {
 
-bool should_return_to_preferred_node(const ShardRecord& shard, const CopyStatus& primary,
-                                     const PlanningInput& input) {
+bool should_return_to_preferred_node(const ClusterMap& map, const ShardRecord& shard,
+                                     const CopyStatus& primary, const PlanningInput& input) {
   const NodeView& node = input.view.get_node(shard.preferred_node);
   const bool is_stable =
       !node.has_failed || input.now - node.change_time >= input.settings.spread_primaries_after;
-  return input.settings.spread_primaries && is_stable && !node.has_paused &&
+  const bool is_requested = map.cluster.primary_rebalancing == PrimaryRebalancing::kHandOver;
+  return (is_requested || (input.settings.spread_primaries && is_stable && !node.has_paused)) &&
          !input.view.is_copy_slow(shard.preferred_node, shard.id) &&
          input.view.can_take_over(shard.preferred_node, primary);
 }
 
-std::optional<CopyCommand> plan_handover(const ShardRecord& shard, const PlanningInput& input) {
+std::optional<CopyCommand> plan_handover(const ClusterMap& map, const ShardRecord& shard,
+                                         const PlanningInput& input) {
   const std::optional<LocatedCopy> primary = input.view.find_primary(shard.id);
   if (!primary) return std::nullopt;
   for (const auto& [node, status] : input.view.list_copies(shard.id)) {
@@ -35,7 +37,7 @@ std::optional<CopyCommand> plan_handover(const ShardRecord& shard, const Plannin
   if (primary->node == shard.preferred_node) return std::nullopt;
   const CopyRecord* copy = shard.find_copy(primary->node);
   const bool is_leaving = copy == nullptr || copy->is_leaving;
-  if (!is_leaving && !should_return_to_preferred_node(shard, *primary->status, input)) {
+  if (!is_leaving && !should_return_to_preferred_node(map, shard, *primary->status, input)) {
     return std::nullopt;
   }
   // A leaving primary waits for a preferred copy that is loading, to hand over only once.
@@ -92,7 +94,7 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
   plan_slow_primary_handovers(map, input.view, commands);
   for (const auto& [id, shard] : map.shards) {
     if (shard.state != ShardState::kActive) continue;
-    if (auto handover = plan_handover(shard, input)) commands.push_back(std::move(*handover));
+    if (auto handover = plan_handover(map, shard, input)) commands.push_back(std::move(*handover));
   }
   for (const auto& [id, log] : map.logs) {
     if (const NodeRecord* node = map.find_node(log.incoming_node)) {

@@ -68,6 +68,10 @@ class RebalancingPlanner {
       : editor_(editor), map_(editor.get_map()), view_(view), placement_(editor, view) {}
 
   void plan() {
+    using enum PrimaryRebalancing;
+    const PrimaryRebalancing step = map_.cluster.primary_rebalancing;
+    // Handovers disturb the command rates, so choosing again might never end.
+    if (step == kHandOver) return finish_after_handovers();
     for (const std::string& site : list_sites(map_, NodeRole::kLog)) {
       while (move_copy(site)) {
       }
@@ -75,12 +79,25 @@ class RebalancingPlanner {
       }
     }
     if (!is_settled()) return;
-    while (move_primary()) {
+    while (step != kNone && move_primary()) {
     }
-    editor_.set_rebalancing(false);
+    if (step != kChooseAndHandOver) return editor_.set_rebalancing(false);
+    editor_.set_rebalancing(true, kHandOver);
+    finish_after_handovers();
   }
 
  private:
+  // The controller returns no shard to a slow copy.
+  void finish_after_handovers() {
+    const auto is_placed = [this](const auto& entry) {
+      const auto& [id, shard] = entry;
+      const std::optional<LocatedCopy> primary = view_.find_primary(id);
+      return primary && (primary->node == shard.preferred_node ||
+                         view_.is_copy_slow(shard.preferred_node, id));
+    };
+    if (std::ranges::all_of(map_.shards, is_placed)) editor_.set_rebalancing(false);
+  }
+
   // An empty `site` selects all sites.
   Distribution list_nodes(NodeRole role, const std::string& site) const {
     Distribution distribution;

@@ -197,4 +197,23 @@ void plan_repairs(MapEditor& editor, const PlanningInput& input) {
   RepairPlanner(editor, input).plan();
 }
 
+bool is_removal_blocked(const ClusterMap& map, const ClusterView& view, const NodeRecord& node) {
+  if (!node.is_leaving) return false;
+  MapEditor editor(map);
+  const Placement placement(editor, view);
+  // A receiver may only have reached its limit of concurrent transfers.
+  if (placement.has_incoming_transfer(node.site, node.role)) return false;
+  const auto is_copy_blocked = [&](const auto& entry) {
+    const CopyRecord* copy = entry.second.find_copy(node.name);
+    return copy != nullptr && !copy->is_leaving &&
+           placement.find_copy_destination(node.site, entry.second) == nullptr;
+  };
+  const auto is_member_blocked = [&](const auto& entry) {
+    return std::ranges::count(entry.second.nodes, node.name) > 0 &&
+           placement.find_log_destination(node.site, entry.first) == nullptr;
+  };
+  return std::ranges::any_of(map.shards, is_copy_blocked) ||
+         std::ranges::any_of(map.logs, is_member_blocked);
+}
+
 }  // namespace keelkv::control

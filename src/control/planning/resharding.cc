@@ -127,20 +127,19 @@ class MoveSelection {
     const std::uint64_t bytes_per_slot =
         1 + view_.find_primary(shard.id)->status->memory_bytes / count_slots(shard.slots);
     const auto size_limit = std::max<std::int64_t>(1, kMaxBytesPerMove / bytes_per_slot);
-    const std::int64_t count =
+    std::int64_t count =
         std::min({source.slot_count, target.slot_count, kMaxSlotsPerMove, size_limit});
-    bool has_space = true;
+    // A node that also has the source holds the slots twice until the move ends. The target stops
+    // an import that is larger than this estimate.
     for (const CopyRecord& copy : map_.shards.at(target.shard_id).copies) {
       const NodeView& node = view_.get_node(copy.node);
-      // A node that also holds the source gets the memory back.
-      if (!node.is_reachable || shard.find_copy(copy.node) != nullptr ||
-          node.get_used_bytes() + count * bytes_per_slot <= kMaxFillRatio * node.capacity_bytes) {
-        continue;
-      }
-      full_nodes_.insert(copy.node);
-      has_space = false;
+      if (!node.is_reachable) continue;
+      const auto fitting_count = static_cast<std::int64_t>(
+          (kMaxFillRatio * node.capacity_bytes - node.get_used_bytes()) / bytes_per_slot);
+      if (fitting_count < 1) full_nodes_.insert(copy.node);
+      count = std::min(count, fitting_count);
     }
-    if (!has_space) return;
+    if (count < 1) return;
     moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
     reserve_nodes(target.shard_id);
   }

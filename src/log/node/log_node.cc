@@ -243,6 +243,7 @@ class LogNode final : private ProtocolHandler {
   void answer_status_request(io::PeerChannel& channel, std::string_view frame) {
     const Result<LogNodeStatusRequest> request = decode<LogNodeStatusRequest>(frame);
     if (request) bind_to_cluster(request->cluster_id);
+    if (request && !request->is_map_unconfirmed) member_shards_ = request->member_shards;
     if (request && request->required_version <= kNewestClusterVersion) {
       context_.versions->require_cluster_version(request->required_version);
       storage_->raise_cluster_version(request->required_version);
@@ -313,10 +314,14 @@ class LogNode final : private ProtocolHandler {
     if (status.shards.empty() && !storage_->list_logs().empty() && status_channels_.empty()) {
       return {503, "its logs have moved away, and no data node uses it\n"};
     }
-    const auto recovering_count = service_->count_missing_logs() +
-                                  std::ranges::count_if(status.shards, [this](ShardId shard) {
-                                    return !service_->is_voting(shard);
-                                  });
+    // The disk may have been replaced, so only a data node knows which logs belong here.
+    if (!member_shards_) return {503, "no data node has named its logs yet\n"};
+    std::set<ShardId> shards(status.shards.begin(), status.shards.end());
+    shards.insert(member_shards_->begin(), member_shards_->end());
+    const std::size_t recovering_count = std::max<std::size_t>(
+        service_->count_missing_logs(), std::ranges::count_if(shards, [this](ShardId shard) {
+          return !service_->is_voting(shard);
+        }));
     if (recovering_count == 0) return {.body = "ok\n"};
     return {503, fmt::format("{} logs are recovering\n", recovering_count)};
   }
@@ -348,6 +353,7 @@ class LogNode final : private ProtocolHandler {
   std::unique_ptr<DiskStorage> storage_;
   PeerEnvironment environment_;
   std::unique_ptr<LogService> service_;
+  std::optional<std::vector<ShardId>> member_shards_;  // See LogNodeStatusRequest.
 
   SnapshotRateController snapshot_rate_{configuration_.snapshots.max_write_bytes_per_second};
   std::optional<LogCatalog> catalog_;

@@ -14,7 +14,6 @@ import time
 from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, run_main
 
-KNOWN_ISSUE = "empty log node reports ready"
 
 LOG_COUNT = 4
 

@@ -9,8 +9,6 @@
 from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, poll_until, run_main
 
-KNOWN_ISSUE = "failover cancels rebalancing"
-
 
 def main():
     with Deployment(12) as cluster:

@@ -13,8 +13,6 @@ import time
 from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, run_main
 
-KNOWN_ISSUE = "node without copies is not reported"
-
 
 def main():
     with Deployment(2) as cluster:

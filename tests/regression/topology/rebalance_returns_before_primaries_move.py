@@ -11,8 +11,6 @@ import time
 from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, run_main
 
-KNOWN_ISSUE = "rebalance returns before primaries move"
-
 
 def main():
     with Deployment(6) as cluster:

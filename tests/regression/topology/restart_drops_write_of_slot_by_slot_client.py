@@ -1,65 +1,48 @@
 """A rolling upgrade or restart fails no write, and leaves none with an unknown outcome.
 
-1. 24 clients each write 600 keys in turn, on direct addresses. Each follows MOVED for that one
-   slot, as the
-   Redis Cluster specification allows, and sends nothing on a connection that the node has already
-closed.
-2. Restart the data nodes with SIGTERM, one at a time, as in step 2 of an upgrade; 12 restarts in
-   all.
-3. Every write must get its result. The control first empties each node with `failover --node`.
+1. Stop the primary's node with SIGTERM. The control stops none.
+2. A client follows MOVED for one slot at a time, as the Redis Cluster specification allows. So it
+   sends one write for each of 300 slots to the stopping node, 10 ms apart. It does not check its
+   connection first, so a close at any time in those 3 s meets a request.
+3. Every write must get its result, or MOVED and then its result.
 """
 
-import itertools
-import threading
+import os
+import signal
+import time
 
-from regression.topology.deployment import Deployment, SlotClient
-from regression.scenario import IS_CONTROL, NO_REPLY, run_main, wait_until
+from regression.topology.deployment import Deployment, SlotClient, get_slot, is_running
+from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
-KNOWN_ISSUE = "restart drops write of slot by slot client"
-
-CLIENT_COUNT = 24
-KEY_COUNT = 600
-MAX_RESTART_COUNT = 12
+SLOT_COUNT = 300
 
 
 def main():
-    with Deployment(3) as cluster:
-        seeds, failures, is_finished = cluster.list_seed_addresses(), [], threading.Event()
-        cycle_counts = [0] * CLIENT_COUNT
-
-        def write_keys(client_index):
-            client = SlotClient(lambda: seeds)
-            for index in itertools.cycle(range(KEY_COUNT)):
-                if is_finished.is_set():
-                    return
-                key = f"counter:{client_index}:{index}"
-                reply = client.call(key, "INCR", key)
-                if reply is NO_REPLY or str(reply).startswith("UNCERTAIN"):
-                    failures.append(reply)
-                cycle_counts[client_index] += index == 0
-
-        for index in range(CLIENT_COUNT):
-            threading.Thread(target=write_keys, args=(index,), daemon=True).start()
-        restart_count = 0
-        while restart_count < (3 if IS_CONTROL else MAX_RESTART_COUNT) and not failures:
-            name = f"data-{'abc'[restart_count % 3]}1"
-            cluster.run_command(
-                "failover",
-                *(("--node", name) if IS_CONTROL else ("--shard", restart_count % 3, "--to", name)),
-            )
-            # Every client has then written each of its keys on that key's primary.
-            target_counts = [count + 2 for count in cycle_counts]
-            wait_until(
-                lambda: all(map(int.__ge__, cycle_counts, target_counts)),
-                60,
-                "a cycle of every client",
-            )
-            cluster.restart_node(name)
-            restart_count += 1
-        is_finished.set()
+    keys = list({get_slot(key): key for key in map("counter:{}".format, range(400))}.values())
+    with Deployment(1) as cluster:
+        cluster.wait_until_healthy()
+        primary = cluster.get_primary()
+        pid, connection = cluster.get_pid(primary["node"]), Connection(primary["address"], 5)
+        assert connection.call("PING") == "PONG"
+        if not IS_CONTROL:
+            os.kill(pid, signal.SIGTERM)
+        replies = {}
+        for key in keys[:SLOT_COUNT]:
+            try:
+                replies[key] = connection.call("INCR", key)
+            except OSError as error:
+                replies[key] = error
+            time.sleep(0.01)
+        if not IS_CONTROL:
+            wait_until(lambda: not is_running(pid), 30, "the exit of the node")
+        client = SlotClient(cluster.list_seed_addresses)
+        for key, reply in replies.items():
+            if str(reply).startswith("MOVED"):
+                replies[key] = client.call(key, "INCR", key)
+        failures = [reply for reply in replies.values() if reply != 1]
         return (
             not failures,
-            f"expected every write to get its result in {restart_count} restarts, got {failures}",
+            f"expected 1 from every write; {len(failures)} failed, first with {failures[:1]}",
         )
 
 

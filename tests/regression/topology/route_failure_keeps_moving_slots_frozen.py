@@ -1,73 +1,55 @@
 """A failed route between two sites stops no shard for long, also during a resharding.
 
-1. Reshard between 1 and 2 shards, whose primaries are in sites a and b. The control does not
-   reshard.
-2. Cut the route between a and b. Both still reach c, so both shards keep their primaries.
-3. Write one key in every 512 slots through site c's address. Every write must succeed within 15 s.
-4. Heal, and repeat for up to 45 s, because the cut has to fall between a move's freeze and its
-   outcome.
+1. The primary of shard 1 is in site b. That of shard 0 is on data-c1, which ignores the requests
+   for a move's outcome. Reshard to 1 shard, and wait until the first move's slots are frozen.
+2. Cut the route between a and b. Both still reach c. The control cuts nothing.
+3. Hand shard 0 over to data-a1, so that the failed route lies between the source and the target.
+4. Write one key in every 512 slots through site c's address. Every write must succeed within 15 s.
 """
 
-import random
-import time
+import os
+from unittest import mock
 
+from harness.paths import KEELKV_INSTRUMENTED
 from regression.topology.deployment import Deployment, SlotClient, get_slot
-from regression.scenario import IS_CONTROL, poll_until, run_main
-
-
-MAX_DURATION_S = 45
+from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 
 
 def main():
-    keys = list({get_slot(key) // 512: key for key in map("key:{}".format, range(2000))}.values())
-    with Deployment(2, "--site-delay-ms", 10) as cluster:
+    keys = {get_slot(key) // 512: key for key in map("key:{}".format, range(2000))}
+    with Deployment(2, "--site-delay-ms", 10, executable=KEELKV_INSTRUMENTED) as cluster:
+        with mock.patch.dict(os.environ, KEELKV_ENABLE="move_target_ignores_finish"):
+            cluster.restart_node("data-c1")
         address = cluster.get_address("data-c1")
-        seeds = next(site for site in cluster.get_cluster_status()["sites"] if site["name"] == "c")[
-            "client_addresses"
-        ][:1]
-        client = SlotClient(lambda: seeds)
+
+        def hand_over(shard_id, node):
+            arguments = ("failover", "--shard", shard_id, "--to", node)
+            wait_until(
+                lambda: cluster.run_command(*arguments, address=address, check=False)[0] == 0,
+                30,
+                f"the handover of shard {shard_id} to {node}",
+            )
+
+        hand_over(0, "data-c1")
+        hand_over(1, "data-b1")
+        site = next(site for site in cluster.get_cluster_status()["sites"] if site["name"] == "c")
+        client = SlotClient(lambda: site["client_addresses"][:1])
+
+        def write_key(key):
+            return client.call(key, "SET", key, 1, deadline_s=3)
+
+        cluster.run_command("reshard", "--shards", 1, "--timeout", 0, check=False, address=address)
+        wait_until(lambda: str(write_key(keys[31])).startswith("CLUSTERDOWN"), 30, "the freeze")
+        if not IS_CONTROL:
+            cluster.run_local("isolate", "a", "--from", "b")
+        hand_over(0, "data-a1")
 
         def list_failures():
-            return {
-                key: reply
-                for key in keys
-                if (reply := client.call(key, "SET", key, 1, deadline_s=3)) != "OK"
-            }
+            return {key: reply for key in keys.values() if (reply := write_key(key)) != "OK"}
 
-        attempt, deadline = 0, time.monotonic() + (15 if IS_CONTROL else MAX_DURATION_S)
-        while time.monotonic() < deadline:
-            attempt += 1
-            if not IS_CONTROL:
-                # Each new goal reverses the direction, so that shard 1 is never empty.
-                slot_count = cluster.get_cluster_status(address)["shards"][0]["slot_count"]
-                cluster.run_command(
-                    "reshard",
-                    "--shards",
-                    1 if slot_count <= 12288 else 2,
-                    "--timeout",
-                    0,
-                    check=False,
-                    address=address,
-                )
-                time.sleep(random.uniform(0.2, 0.6))
-            cluster.run_local("isolate", "a", "--from", "b")
-            if not poll_until(lambda: not list_failures(), 15):
-                failures, status = list_failures(), cluster.get_cluster_status(address)
-                primaries = [
-                    shard["primary"] and shard["primary"]["node"] for shard in status["shards"]
-                ]
-                return (
-                    False,
-                    (
-                        f"expected every write to succeed; 15 s after cut {attempt}, slots"
-                        f" {sorted(map(get_slot, failures))} get {set(failures.values())}, with"
-                        f" primaries {primaries}"
-                    ),
-                )
-            cluster.run_local("heal")
-            cluster.wait_until_healthy()
-            time.sleep(1)
-        return True, f"every write succeeded during {attempt} cuts"
+        if poll_until(lambda: not list_failures(), 15):
+            return True, "every write succeeded"
+        return False, f"expected every write to succeed; after 15 s, got {list_failures()}"
 
 
 run_main(main)

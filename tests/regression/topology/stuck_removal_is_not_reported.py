@@ -11,8 +11,6 @@ import random
 from regression.topology.deployment import Deployment, SlotClient
 from regression.scenario import IS_CONTROL, run_main
 
-KNOWN_ISSUE = "stuck removal is not reported"
-
 
 def main():
     with Deployment(2) as cluster:

@@ -4,12 +4,25 @@ complete.
 1. Start `reshard --shards 6`, without a timeout. Once it has begun, run `reshard --shards 3`. The
    control repeats 6.
 2. Within 20 s of the second command's success, the first must have ended, with any exit code.
+3. Likewise, `remove-node` must fail once `add-node` has cancelled the removal.
 """
 
 from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 
-KNOWN_ISSUE = "superseded command waits forever"
+
+def is_cancelled_removal_reported(cluster):
+    cluster.define_node("data-a2")
+    file_arguments = ("--config", cluster.configuration_path)
+    cluster.run_command("add-node", *file_arguments, "--name", "data-a2")
+    removal = cluster.start_command("remove-node", "--name", "data-a1", "--timeout", 20)
+    wait_until(
+        lambda: any(node["is_leaving"] for node in cluster.get_cluster_status()["nodes"]),
+        20,
+        "the removal",
+    )
+    cluster.run_command("add-node", *file_arguments, "--name", "data-a1")
+    return "has cancelled the removal" in removal.communicate()[0] and removal.returncode == 1
 
 
 def main():
@@ -23,14 +36,9 @@ def main():
         cluster.run_command("reshard", "--shards", 6 if IS_CONTROL else 3, "--timeout", 60)
         has_ended = bool(poll_until(lambda: first.poll() is not None, 20))
         first.kill()
-        return (
-            has_ended,
-            (
-                "expected the first command to end; it has"
-                f" {'ended' if has_ended else 'not ended'}, and last printed"
-                f" {first.communicate()[0].splitlines()[-1]!r}"
-            ),
-        )
+        if not has_ended:
+            return False, f"expected the first command to end; got {first.communicate()[0]!r}"
+        return is_cancelled_removal_reported(cluster), "expected `remove-node` to fail if cancelled"
 
 
 run_main(main)

@@ -334,6 +334,46 @@ TEST(Planner, OperatorsChoiceOfPrimaryStays) {
   EXPECT_EQ(cluster.count_primaries("data-b1"), 3U);
 }
 
+TEST(Planner, OperatorsChoiceOfPrimaryLetsAWaitingRebalancingMoveTheRest) {
+  ModelCluster cluster(6, 1);
+  for (const char* node : {"data-a2", "log-a2"}) {
+    ASSERT_TRUE(cluster.submit_request(AddNode{ModelCluster::make_node(node)}));
+  }
+  SetPreferredNodes request;
+  for (const auto& [id, shard] : cluster.map.shards) request.node_by_shard[id] = "data-b1";
+  ASSERT_TRUE(cluster.submit_request(request));
+  for (const char* node : {"data-a2", "log-a2"}) cluster.set_reachable(node, true);
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_copies("data-a2"), 3U);
+  EXPECT_EQ(cluster.count_log_members("log-a2"), 3U);
+  EXPECT_EQ(cluster.count_primaries("data-b1"), 6U);
+}
+
+TEST(Planner, RequestedRebalancingEndsWithItsHandovers) {
+  ModelCluster cluster(6, 1);
+  cluster.settings.spread_primaries = false;
+  cluster.set_reachable("data-a1", false);
+  cluster.run_step();
+  cluster.set_reachable("data-a1", true);
+  ASSERT_TRUE(cluster.run_until_idle());
+  ASSERT_EQ(cluster.count_primaries("data-a1"), 0U);
+  ASSERT_TRUE(cluster.submit_request(StartRebalancing{}));
+  for (int step = 0; step < 100 && cluster.map.cluster.is_rebalancing; ++step) cluster.run_step();
+  EXPECT_FALSE(cluster.map.cluster.is_rebalancing);
+  EXPECT_EQ(cluster.count_primaries("data-a1"), 2U);
+}
+
+TEST(Planner, MoveWithinANodeCountsTheSecondCopyOfItsSlots) {
+  ModelCluster cluster(1, 1);
+  cluster.memory_bytes[0] = ModelCluster::kCapacityBytes * 9 / 10;
+  ASSERT_TRUE(cluster.submit_request(SetShardCount{2}));
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(list_nodes_blocking_moves(cluster.map, cluster.view), testing::SizeIs(3));
+  cluster.memory_bytes[0] -= 60 * kMiB;
+  cluster.run_step();
+  EXPECT_EQ(count_slots(cluster.map.slot_moves.at(1).slots), 10U);
+}
+
 TEST(Planner, DivergedPrimaryIsReplaced) {
   ModelCluster cluster(1, 1);
   cluster.view.nodes["data-c1"].copies.at(0).has_primary_diverged = true;

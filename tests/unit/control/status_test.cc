@@ -167,6 +167,32 @@ TEST(Diagnosis, NamesTheMissingLogNodes) {
   EXPECT_THAT(problems, Contains(HasSubstr("start or reconnect log-a1 and log-b1")));
 }
 
+TEST(Diagnosis, ReportsACopyThatAReachableNodeDoesNotRun) {
+  ModelCluster cluster(2, 1);
+  cluster.view.nodes.at("data-c1").copies.erase(0);
+  EXPECT_THAT(describe_problems(cluster),
+              testing::ElementsAre(HasSubstr("shard 0: the copy on data-c1 does not run")));
+}
+
+TEST(Diagnosis, ReportsARemovalOnlyIfItLacksRoom) {
+  for (const std::string role : {"data", "log"}) {
+    ModelCluster cluster(12, 1);
+    for (const auto& [id, shard] : cluster.map.shards) cluster.memory_bytes[id] = kGiB;
+    ASSERT_TRUE(cluster.submit_request(AddNode{ModelCluster::make_node(role + "-a2")}));
+    ASSERT_TRUE(cluster.submit_request(RemoveNode{role + "-a1"}));
+    cluster.set_reachable(role + "-a2", true);
+    cluster.view.nodes.at(role + "-a2").capacity_bytes = kGiB;
+    ASSERT_TRUE(cluster.run_until_idle());
+    EXPECT_THAT(describe_problems(cluster), Contains(HasSubstr(role + "-a1: its removal waits")));
+    cluster.view.nodes.at(role + "-a2").capacity_bytes = ModelCluster::kCapacityBytes;
+    for (int step = 0; step < 100; ++step) {
+      cluster.run_step();
+      EXPECT_THAT(describe_problems(cluster), testing::Not(Contains(HasSubstr("removal waits"))));
+    }
+    EXPECT_EQ(cluster.map.find_node(role + "-a1"), nullptr);
+  }
+}
+
 TEST(Diagnosis, ForcedRecoveryIsNeededOnlyIfNoElectionCanSucceed) {
   using enum log::MemberHealth;
   const auto is_needed = [](std::array<log::MemberHealth, log::kMemberCount> healths) {
