@@ -145,7 +145,8 @@ class GrayFailure : public LogScenario {
       view.copies[kShardId] = {
           .role = session.is_leader() ? control::CopyRole::kPrimary : control::CopyRole::kReplica,
           .epoch = session.get_epoch(),
-          .log_members = session.get_status().members};
+          .log_members = session.get_status().members,
+          .owned_slots = map_.shards.begin()->second.slots};
     }
     cluster_->get_scheduler().schedule(control::StatusExchange::kTickInterval,
                                        [this] { run_controller(); });
