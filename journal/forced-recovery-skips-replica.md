@@ -24,6 +24,7 @@ The data node decides, so the rule also holds for `KEELKV FORCE-RECOVER` from an
 commit position and snapshot. While `ClusterView::find_unsaved_replica()` finds a copy beyond every available member, the command starts
 a snapshot on that copy and no election. The tool repeats it three times, recovers the other shards, and then fails with the cause.
 A follower of the system log stores a snapshot on request. The second pass requires every member that was reachable in the first.
+The tool stays with one node. At first it moved on while there was no controller, and so reached nodes of release 0.3 in the middle of a save.
 
 Creating the log on the empty members first was rejected: they would be voters, and could elect an empty log before the upload ends.
 
@@ -36,4 +37,4 @@ which release 0.3 ignores; while a copy does not report them, LSNs alone are com
 
 `UnsavedReplica` in `tests/unit/control/status_test.cc`, and in `tests/regression/log`: `forced_recovery_prefers_uncommitted_tail_to_replica`,
 `forced_recovery_continues_after_failed_replica_save`, `forced_recovery_with_empty_members_erases_replicas`, `forced_recovery_rolls_back_cluster_map`
-and `forced_recovery_forgets_added_shard`. The simulator has no administrative commands, and its elections are unchanged.
+and `forced_recovery_forgets_added_shard`. `tests/regression/topology/forced_recovery_during_upgrade.py` mixes two releases. The simulator has no administrative commands, and its elections are unchanged.

@@ -54,7 +54,7 @@ Result<Json> AdminClient::fetch_status() {
       return status;
     }
     if (!first_error) first_error = status.error();
-    switch_node();
+    rotate_endpoints();
   }
   return std::unexpected(*first_error);
 }
@@ -63,7 +63,11 @@ Result<Json> AdminClient::execute_command(const std::vector<std::string>& argume
   return execute_on_node(endpoints_[0], credentials_, arguments, kCommandTimeout);
 }
 
-void AdminClient::switch_node() { std::ranges::rotate(endpoints_, endpoints_.begin() + 1); }
+void AdminClient::switch_node() {
+  if (!keeps_node_) rotate_endpoints();
+}
+
+void AdminClient::rotate_endpoints() { std::ranges::rotate(endpoints_, endpoints_.begin() + 1); }
 
 void AdminClient::prefer_endpoint(const io::Endpoint& endpoint) {
   std::erase(endpoints_, endpoint);

@@ -31,16 +31,20 @@ class AdminClient {
   // Sends the command once, to the node that answered last.
   Result<Json> execute_command(const std::vector<std::string>& arguments) const;
 
-  // Makes the next call begin with another node.
+  // Makes the next call begin with another node, unless keep_node() was called.
   void switch_node();
+  // From now on, the client leaves a node only if it does not answer.
+  void keep_node() { keeps_node_ = true; }
   // Makes the next call begin with `endpoint`.
   void prefer_endpoint(const io::Endpoint& endpoint);
 
  private:
+  void rotate_endpoints();
   void learn_endpoints(const Json& status);
 
   std::vector<io::Endpoint> endpoints_;  // The list is never empty, and is tried in order.
   io::Credentials credentials_;
+  bool keeps_node_ = false;
 };
 
 }  // namespace keelkv::cli

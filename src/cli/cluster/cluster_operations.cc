@@ -210,7 +210,7 @@ class RecoveryRun {
 
   Status advance_target(const Json& status, const std::string& name, Target& target) {
     const bool is_saving =
-        target.save_count > 0 && find_log_status(status, name)->at("is_taking_snapshot");
+        target.save_count > 0 && find_log_status(status, name)->value("is_taking_snapshot", false);
     // A copy learns of a stored snapshot up to a second later.
     if (is_saving) target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval / 2;
     if (MonotonicClock::now() < target.retry_time) return {};
@@ -296,6 +296,8 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
 }
 
 Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
+  // Another node may have an outdated map, or run an earlier release.
+  client_.keep_node();
   KEELKV_ASSIGN_OR_RETURN(const Json status, fetch_status_with_newest_map());
   KEELKV_ASSIGN_OR_RETURN(const bool has_recovered,
                           recover_selection(status, status, shard_id, accepts_data_loss));
