@@ -15,11 +15,13 @@ member that had seen several was ahead of it, and did not count as obsolete. A c
 ## Fix
 
 An election that skips epochs starts from the wall clock in microseconds, if that is higher. A forced one adds 2^32, which outranks
-40,000 gaps without any clock. A copy downloads only from members whose status shows a usable snapshot.
+40,000 gaps without any clock. A copy downloads only from members whose status shows a usable snapshot. A log node orders
+snapshots by position, and refuses one of an epoch that precedes its own commits, which a copy that missed a recovery could upload.
 
 ## Tests
 
-`LostCommit.ElectionAfterRevertOutranksEpochsOfMissingMember` and `ForcedRecoveryOutranksEpochsOfMissingMemberWithoutClock`; the scripts
+`LostCommit.ElectionAfterRevertOutranksEpochsOfMissingMember` and `ForcedRecoveryOutranksEpochsOfMissingMemberWithoutClock`;
+`StorageTest.SnapshotsAreOrderedByEpochBeforeLsn`; the scripts
 `returning_member_overrules_forced_recovery`, `returning_holder_overrules_writes_after_revert` and `replica_serves_discarded_log_after_forced_recovery`.
 
 ## Cost

@@ -16,7 +16,7 @@ that a run without the revert also reaches.
 
 The two runs cannot be told apart, so both wait. A member that has restarted and has had no leader since counts as recovering, unless
 the candidate has observed it or the missing member. A connection that timed out ends an observation, because anything can happen
-behind a partition. One that the member's process closed does not. `cluster status` shows such members as recovering, and offers `force-recover`.
+behind a partition. One that the member's process closed does not, for as long as each attempt to reconnect is refused. `cluster status` shows such members as recovering, and offers `force-recover`.
 
 ## What remains
 
@@ -25,9 +25,11 @@ kept running without the writes, and every copy that knew them is gone, the elec
 state that it would have after a suspension of that machine. Refusing it would stop a shard whenever its data nodes restart while a site
 is down, or two sites are cut off and one returns.
 
+A partition of under a second does not end an observation, so the commits of that time are not covered either.
+
 ## Tests
 
-`LostCommit.UnobservedRestartNeedsThirdMember`, `CopyThatWasCutOffHasNotObservedRestart`,
+`LostCommit.UnobservedRestartNeedsThirdMember`, `CopyThatWasCutOff*`,
 `LogScenario.RunningCopyElectsWithMembersWhoseRestartItHasObserved` and the script `reverted_holder_loses_acknowledged_writes`.
 `test_lost_commits.py` asserted the loss, and now reaches it through `force-recover`. The simulator's tests of the other defenses
 turn this rule off, so that each is still tested alone.

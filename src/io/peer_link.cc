@@ -33,7 +33,13 @@ void PeerLink::connect() {
                                            idle_timeout_);
 }
 
+// The time since the previous attempt counts too, because this process may have been suspended.
+void PeerLink::finish_attempt() {
+  if (MonotonicClock::now() - last_close_time_ >= idle_timeout_) ++unanswered_attempt_count_;
+}
+
 void PeerLink::handle_open() {
+  finish_attempt();
   is_open_ = true;
   reconnect_delay_ = kMinReconnectDelay;
   last_logged_error_.clear();
@@ -41,6 +47,8 @@ void PeerLink::handle_open() {
 }
 
 void PeerLink::handle_close(const Error& error) {
+  if (!is_open_) finish_attempt();
+  last_close_time_ = MonotonicClock::now();
   const bool is_refusal = error.code == ErrorCode::kPermissionDenied;
   if ((is_open_ || is_refusal) &&
       std::exchange(last_logged_error_, error.message) != error.message) {

@@ -122,6 +122,31 @@ def test_returning_member_quarantines_lost_writes(cluster, old_image, tmp_path, 
     assert read_counter(cluster) == 1
 
 
+@pytest.mark.parametrize("stops_member_first", [False, True], ids=["running", "stopped"])
+def test_copy_behind_partition_does_not_vouch_for_restart(cluster, tmp_path, stops_member_first):
+    with cluster.create_client() as client:
+        client.execute("INCR", "counter")
+    cluster.wait_until_replicated()
+    if stops_member_first:
+        cluster.kill_nodes("log-b1")
+    cluster.isolate_site("c")
+    if stops_member_first:
+        cluster.start_nodes("log-b1")
+    image = MachineImage(cluster, "log-b1", tmp_path / "image")
+    time.sleep(UNAVAILABLE_S)
+    with cluster.create_client() as client:
+        last_count = client.execute("INCR", "counter")
+    cluster.kill_nodes("a", "b")
+    image.restore_disk_and_memory()
+    cluster.start_nodes("b")
+    cluster.heal_network()
+    wait_until(lambda: cluster.get_shard().get("needs_forced_recovery"), "the shard waits")
+    time.sleep(UNAVAILABLE_S)
+    assert cluster.get_shard()["primary"] is None
+    cluster.start_nodes("a")
+    assert read_counter(cluster) == last_count
+
+
 def test_lost_writes_that_were_trimmed_are_exported_from_the_snapshot(cluster, old_image, tmp_path):
     cluster.run_cluster("snapshot")
     continue_without_site_a(cluster, old_image)

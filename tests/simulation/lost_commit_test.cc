@@ -188,6 +188,25 @@ TEST_P(LostCommit, CopyThatWasCutOffHasNotObservedRestart) {
   get_log_node(kSiteA).start();
 }
 
+TEST_P(LostCommit, CopyThatWasCutOffAfterMemberStoppedHasNotObservedRestart) {
+  start_with_bug("bug_ignore_observation_gap");
+  get_log_node(kSiteB).kill();
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  run_for(10ms);
+  cluster_->set_site_isolated("c", true);
+  get_log_node(kSiteB).start();
+  ASSERT_TRUE(commits_within(3s));
+  run_for(2s);
+  for (const std::size_t index : {kSiteA, kSiteB}) get_data_node(index).kill();
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).restore_machine(image);
+  get_log_node(kSiteC).kill();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  cluster_->set_site_isolated("c", false);
+  run_for(10s);
+  get_log_node(kSiteA).start();
+}
+
 TEST_P(LostCommit, FirstElectionWaitsForMemberThatHasNotAnswered) {
   start_with_bug("bug_elect_without_silent_node");
   hide_restarts();

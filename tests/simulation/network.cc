@@ -191,6 +191,11 @@ log::ConnectionId SimulatedEnvironment::connect(const log::NodeAddress& node) {
   return id;
 }
 
+std::uint64_t SimulatedEnvironment::count_unanswered_attempts(log::ConnectionId connection) const {
+  const auto count = unanswered_attempt_counts_.find(connection);
+  return count == unanswered_attempt_counts_.end() ? 0 : count->second;
+}
+
 void SimulatedEnvironment::disconnect(log::ConnectionId connection) {
   const auto node = connections_.extract(connection);
   if (node && node.mapped().socket) network_.close_side(node.mapped().socket, kClientSide, true);
@@ -220,8 +225,9 @@ void SimulatedEnvironment::attempt_connection(log::ConnectionId connection) {
   if (iterator == connections_.end()) return;
   const std::string& name = iterator->second.destination->name;
   const auto listener = network_.listeners_.find(name);
-  if (listener == network_.listeners_.end() || listener->second->thread_.is_paused() ||
-      network_.is_cut(node_.name, name) || network_.is_cut(name, node_.name)) {
+  const bool is_cut = network_.is_cut(node_.name, name) || network_.is_cut(name, node_.name);
+  if (listener == network_.listeners_.end() || listener->second->thread_.is_paused() || is_cut) {
+    if (is_cut) ++unanswered_attempt_counts_[connection];
     thread_.schedule(network_.scheduler_.draw_duration(5ms, kMaxReconnectDelay),
                      [this, connection] { attempt_connection(connection); });
     return;

@@ -91,6 +91,7 @@ class SimulatedEnvironment final : public log::Environment {
   MonotonicTime get_time() const override { return thread_.get_clock().get_time(); }
   UnixMilliseconds get_unix_time() const override { return thread_.get_clock().get_unix_time(); }
   log::ConnectionId connect(const log::NodeAddress& node) override;
+  std::uint64_t count_unanswered_attempts(log::ConnectionId connection) const override;
   void disconnect(log::ConnectionId connection) override;
   void send(log::ConnectionId connection, std::string_view head, std::string_view payload) override;
   std::size_t get_queued_bytes(log::ConnectionId connection) const override;
@@ -116,6 +117,7 @@ class SimulatedEnvironment final : public log::Environment {
   log::ProtocolHandler* handler_ = nullptr;
   std::function<void()> after_poll_;
   std::map<log::ConnectionId, Connection> connections_;
+  std::map<log::ConnectionId, std::uint64_t> unanswered_attempt_counts_;
   log::ConnectionId next_id_ = 1;
   bool is_poll_scheduled_ = false;
   bool has_message_faults_ = true;

@@ -68,7 +68,11 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
                            peer->status->sequence >= status.sequence;
   if (is_outdated) return;
   peer->status = status;
-  peer->is_observed |= status.leader_epoch != 0;
+  if (status.leader_epoch != 0) {
+    peer->is_observed = true;
+    peer->unanswered_attempt_count =
+        context_.get_environment().count_unanswered_attempts(connection);
+  }
   // The status of a reverted node must not replace the evidence against it.
   SyncMark& mark = peer->sync_mark;
   if (mark.incarnation != status.incarnation || mark.synced_sequence < status.synced_sequence) {
@@ -223,7 +227,7 @@ MemberFlags MemberTracker::find_unobserved_members() const {
   MemberFlags was_unobserved{};
   std::ranges::transform(*membership_, was_unobserved.begin(), [this](const Member& member) {
     const Peer* peer = find_peer(member.node.name);
-    return peer == nullptr || !peer->is_observed;
+    return peer == nullptr || !is_observed(*peer);
   });
   return was_unobserved;
 }
@@ -284,6 +288,13 @@ MemberTracker::Peer* MemberTracker::find_peer(ConnectionId connection) {
   const auto peer = std::ranges::find_if(
       peers_, [connection](const Peer& other) { return other.connection.get_id() == connection; });
   return peer == peers_.end() ? nullptr : &*peer;
+}
+
+// A node that has stopped may have run again while a partition was hiding it.
+bool MemberTracker::is_observed(const Peer& peer) const {
+  return peer.is_observed && (context_.get_environment().count_unanswered_attempts(
+                                  peer.connection.get_id()) == peer.unanswered_attempt_count ||
+                              reach_injection_point("bug_ignore_observation_gap"));
 }
 
 void MemberTracker::update_membership() {

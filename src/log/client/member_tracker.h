@@ -27,6 +27,8 @@ class MemberTracker {
     bool is_observed = false;
     // The node has answered a request of this time. It is max() once the connection has closed.
     MonotonicTime answered_time = MonotonicTime::min();
+    // This is Environment::count_unanswered_attempts() when `is_observed` was last set.
+    std::uint64_t unanswered_attempt_count = 0;
   };
 
   MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
@@ -109,6 +111,7 @@ class MemberTracker {
   Peer* find_peer(ConnectionId connection);
   // Returns the sites that report the log, for each cluster ID among the withheld statuses.
   std::map<std::string, std::set<std::string>> list_withheld_sites() const;
+  bool is_observed(const Peer& peer) const;
   void update_membership();
   void update_peers();
   void summarize_snapshots(SessionStatus& summary) const;

@@ -46,6 +46,10 @@ ConnectionId PeerEnvironment::connect(const NodeAddress& node) {
   return connection;
 }
 
+std::uint64_t PeerEnvironment::count_unanswered_attempts(ConnectionId connection) const {
+  return connections_.at(connection).outgoing_link->get_unanswered_attempt_count();
+}
+
 void PeerEnvironment::disconnect(ConnectionId connection) {
   connections_.erase(connection);
   std::erase_if(outgoing_ids_,

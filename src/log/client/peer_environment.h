@@ -25,6 +25,7 @@ class PeerEnvironment final : public Environment {
   MonotonicTime get_time() const override { return MonotonicClock::now(); }
   UnixMilliseconds get_unix_time() const override { return get_unix_milliseconds(); }
   ConnectionId connect(const NodeAddress& node) override;
+  std::uint64_t count_unanswered_attempts(ConnectionId connection) const override;
   void disconnect(ConnectionId connection) override;
   void send(ConnectionId connection, std::string_view head, std::string_view payload) override;
   std::size_t get_queued_bytes(ConnectionId connection) const override;

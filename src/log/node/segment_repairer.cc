@@ -15,9 +15,11 @@ constexpr Duration kRetryInterval = 500ms;
 // Collects a log's entries from this node and its peers, trying the next source when one fails.
 class EntryCollector {
  public:
-  EntryCollector(NodeResources& resources, const LogManifest& log,
-                 std::vector<io::PeerAddress> peers)
-      : resources_(resources), log_(log), peers_(std::move(peers)) {}
+  EntryCollector(NodeResources& resources, const LogManifest& log, const LogOverview& overview)
+      : resources_(resources),
+        log_(log),
+        peers_(overview.peers),
+        cluster_id_(overview.extent.cluster_id) {}
 
   Result<std::string> collect_entries(Lsn first_lsn, Lsn last_lsn) {
     std::string entries;
@@ -62,7 +64,12 @@ class EntryCollector {
     if (source_index_ == peers_.size()) return resources_.catalog.read_entries(request);
     if (!client_) {
       client_.emplace(resources_.context, peers_[source_index_]);
-      KEELKV_RETURN_IF_ERROR(client_->call(ListLogs{}));  // Detects an unreachable site quickly.
+      // This also detects an unreachable site quickly.
+      KEELKV_ASSIGN_OR_RETURN(const std::vector<LogExtent> logs, client_->call(ListLogs{}));
+      if (!logs.empty() && are_different_clusters(logs.front().cluster_id, cluster_id_)) {
+        return make_error(ErrorCode::kUnavailable, "{:?} belongs to another cluster",
+                          peers_[source_index_].node);
+      }
     }
     return client_->call(request, BulkClient::kTransferTimeout);
   }
@@ -87,6 +94,7 @@ class EntryCollector {
   NodeResources& resources_;
   const LogManifest& log_;
   std::vector<io::PeerAddress> peers_;
+  std::string cluster_id_;
   std::size_t source_index_ = 0;
   std::optional<BulkClient> client_;
   std::optional<Lsn> lost_lsn_;
@@ -137,7 +145,7 @@ Status SegmentRepairer::repair_segment(ShardId shard, std::uint64_t file_id) {
       .first_lsn = std::max(segment->first_lsn, log->manifest.start.lsn + 1),
       .last_lsn = segment->last_lsn};
   KEELKV_ASSIGN_OR_RETURN(const LogOverview overview, resources_.catalog.get_overview(shard));
-  EntryCollector collector(resources_, log->manifest, overview.peers);
+  EntryCollector collector(resources_, log->manifest, overview);
   const Result<std::string> entries =
       collector.collect_entries(replacement.first_lsn, replacement.last_lsn);
   if (const std::optional<Lsn> lsn = collector.get_lost_lsn();

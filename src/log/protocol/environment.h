@@ -26,6 +26,9 @@ class Environment {
   // Returns the outgoing connection to the log service of `node`, which is opened on first use and
   // reopened under the same id whenever it breaks or stays silent for a second.
   virtual ConnectionId connect(const NodeAddress& node) = 0;
+  // Counts the times that an attempt to reopen `connection` got neither an answer nor a refusal for
+  // a second. Its node may have been running behind a partition then.
+  virtual std::uint64_t count_unanswered_attempts(ConnectionId connection) const = 0;
   // Closes an outgoing connection for good.
   virtual void disconnect(ConnectionId connection) = 0;
 

@@ -101,6 +101,15 @@ TEST(RestartProofTest, OnlyTheLatestDirectoryOfANodeKeepsItsProof) {
   std::ranges::for_each(keys, remove_restart_proof);
 }
 
+TEST_F(StorageTest, SnapshotsAreOrderedByEpochBeforeLsn) {
+  append_entries(kShard, /*epoch=*/2, /*count=*/3);
+  get_log().set_commit_hint(2);
+  EXPECT_FALSE(get_log().store_snapshot(write_snapshot({1, 100})));
+  EXPECT_TRUE(get_log().store_snapshot(write_snapshot({2, 100})));
+  EXPECT_TRUE(get_log().store_snapshot(write_snapshot({3, 50})));
+  EXPECT_FALSE(get_log().store_snapshot(write_snapshot({2, 200})));
+}
+
 TEST_F(StorageTest, OneSyncCoversAllLogs) {
   for (ShardId shard = 0; shard < 64; ++shard) storage->create_log(shard, "state");
   storage->flush();
