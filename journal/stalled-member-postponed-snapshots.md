@@ -16,7 +16,7 @@ The size after the newest snapshot is estimated from each member's own start, en
 
 ## Tests
 
-The script `stalled_log_disk_postpones_snapshots`.
+`LogScenario.SizeAfterSnapshotIgnoresStalledAndUntrimmedMembers` and the script `stalled_log_disk_postpones_snapshots`.
 
 ## Cost
 

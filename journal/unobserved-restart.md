@@ -25,15 +25,22 @@ kept running without the writes, and every copy that knew them is gone, the elec
 state that it would have after a suspension of that machine. Refusing it would stop a shard whenever its data nodes restart while a site
 is down, or two sites are cut off and one returns.
 
+A primary that was suspended with a stopped clock has not timed out, so it resumes without an election. Its `Lead` then counts as the
+verification of a reverted member. A model reviewer lost 100 keys that way, in `suspended_primary_continues_with_reverted_member`, which is an expected
+failure. No fix has been tried. A leader would have to withhold its `Lead` from a restarted member until another machine's clock has shown that its own missed no time.
+
 A partition of under a second does not end an observation, so the commits of that time are not covered either.
 
 ## Tests
 
 `LostCommit.UnobservedRestartNeedsThirdMember`, `CopyThatWasCutOff*`,
-`LogScenario.RunningCopyElectsWithMembersWhoseRestartItHasObserved` and the script `reverted_holder_loses_acknowledged_writes`.
+`LogScenario.RunningCopyElectsWithMembersWhoseRestartItHasObserved` and the scripts `reverted_holder_loses_acknowledged_writes`
+and `observation_outlasts_partition`. A model reviewer wrote the second against a first version, in which a clean close counted for ever.
 `test_lost_commits.py` asserted the loss, and now reaches it through `force-recover`. The simulator's tests of the other defenses
 turn this rule off, so that each is still tested alone.
 
 ## Cost
 
 If the data nodes and a log node restart while a site is down, the shard waits for that site or for `force-recover`, as after a reboot.
+It also waits if a log process had been silent for a second before its restart, unless a sole source exists: the member may have been
+cut off instead, and have committed with the missing one.

@@ -29,6 +29,17 @@ log::LogClientOptions make_client_options(const config::LogSettings& settings,
           .worker_stall_timeout = settings.worker_stall_timeout};
 }
 
+// Other data nodes can confirm the map of a node that is left over from an earlier cluster, but the
+// system log of the current one does not contain that node's position.
+bool is_following_leader(const log::LogSession& session) {
+  const log::SessionStatus& status = session.get_status();
+  const log::Position commit = session.get_commit_position();
+  return status.has_live_leader &&
+         std::ranges::any_of(status.members, [commit](const log::MemberStatus& member) {
+           return member.end.epoch == commit.epoch && member.end.lsn >= commit.lsn;
+         });
+}
+
 std::vector<NodeRecord> list_configured_nodes(const config::Configuration& configuration) {
   std::vector<NodeRecord> nodes;
   std::ranges::transform(configuration.nodes, std::back_inserter(nodes), make_node_record);
@@ -362,7 +373,8 @@ void ControlNode::run_tick() {
   local_status_.mark_stalled_copies(MonotonicClock::now());
   local_status_.set_path_delays(lease_table_.list_path_delays());
   report_pauses();
-  peers_.set_confirmed_map(is_map_confirmed() ? &get_map() : nullptr);
+  peers_.set_confirmed_map(is_map_confirmed() ? &get_map() : nullptr,
+                           is_following_leader(system_log_.get_session()));
   exchange_.run_tick();
   if (!view_.has_current_details) return;
   lag_monitor_.update_view(view_, MonotonicClock::now());

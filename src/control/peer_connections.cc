@@ -60,7 +60,7 @@ void PeerConnections::require_version(ClusterVersion version) {
   context_.versions->require_cluster_version(version);
 }
 
-void PeerConnections::set_confirmed_map(const ClusterMap* map) {
+void PeerConnections::set_confirmed_map(const ClusterMap* map, bool may_send_id) {
   member_shards_.clear();
   if (map != nullptr) {
     for (const auto& [id, log] : map->logs) {
@@ -69,7 +69,9 @@ void PeerConnections::set_confirmed_map(const ClusterMap* map) {
     }
   }
   const std::string cluster_id = map != nullptr ? map->cluster.id : "";
-  if (std::exchange(cluster_id_, cluster_id) == cluster_id) return;
+  const bool could_send_id = std::exchange(may_send_id_, may_send_id);
+  if (std::exchange(cluster_id_, cluster_id) == cluster_id && (could_send_id || !may_send_id))
+    return;
   for (const auto& [name, peer] : peers_) poll_log_node(name);
 }
 
@@ -242,6 +244,8 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
 }
 
 void PeerConnections::handle_close(const std::string& node) {
+  // The link may reopen to a later cluster, before a resumed process has noticed anything else.
+  may_send_id_ = false;
   exchange_.handle_link_close(node, MonotonicClock::now());
   finish_requests_to(node, make_error(ErrorCode::kTimeout,
                                       "the connection to {} closed; the request may or may not "
@@ -268,7 +272,7 @@ void PeerConnections::finish_requests_to(const std::string& node,
 void PeerConnections::poll_log_node(const std::string& node) {
   if (io::PeerChannel* channel = find_channel(node, NodeRole::kLog)) {
     channel->send_message(log::LogNodeStatusRequest{.required_version = required_version_,
-                                                    .cluster_id = cluster_id_,
+                                                    .cluster_id = may_send_id_ ? cluster_id_ : "",
                                                     .member_shards = member_shards_[node],
                                                     .is_map_unconfirmed = cluster_id_.empty()});
   }

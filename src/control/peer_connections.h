@@ -25,7 +25,8 @@ class PeerConnections {
   // Makes this process, and each log node that it polls, refuse peers that lack `version`.
   void require_version(ClusterVersion version);
   // Supplies the fields of LogNodeStatusRequest. `map` is null while no map is confirmed.
-  void set_confirmed_map(const ClusterMap* map);
+  // A log node with another ID exits, so `may_send_id` needs evidence that the cluster is current.
+  void set_confirmed_map(const ClusterMap* map, bool may_send_id);
 
   // See SystemShardHost::send_request. A log node answers any request with its fresh status.
   // Without a link to a data node, the request goes through a data node in a third site.
@@ -84,6 +85,7 @@ class PeerConnections {
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> latest_broadcasts_;
   ClusterVersion required_version_ = ClusterVersion::k1;
   std::string cluster_id_;
+  bool may_send_id_ = false;
   std::map<std::string, std::vector<ShardId>> member_shards_;  // The key is the log node.
 };
 

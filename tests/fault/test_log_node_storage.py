@@ -217,6 +217,8 @@ def test_log_node_that_is_far_behind_copies_segments(start_cluster, start_load, 
     load.wait_for_progress()
     cluster.kill_nodes("log-b1")
     cluster.start_nodes("log-b1")
+    # New copies would wait for log-a1, unless log-b1 has had a leader since its restart.
+    load.wait_for_progress()
     rebuild_from(cluster, "log-b1")
     with cluster.create_client(timeout_s=60) as client:
         assert all(client.execute("GET", key) == value for key, value in values.items())

@@ -165,6 +165,26 @@ TEST_F(LogScenario, RolledBackMemberWaitsForOnlyOtherHolderOfWrites) {
   get_log_node(kSiteA).start();
 }
 
+TEST_F(LogScenario, SizeAfterSnapshotIgnoresStalledAndUntrimmedMembers) {
+  start();
+  get_log_node(kSiteC).stall_disk_for(8s);
+  run_for(4s);
+  const log::Position snapshot = get_session(kSiteA).get_commit_position();
+  const auto get_size_bytes = [this] {
+    return static_cast<double>(get_log_node(kSiteB).find_log(kShardId)->get_size_bytes());
+  };
+  const double earlier_bytes = get_size_bytes();
+  run_for(1s);
+  application_->set_workload_running(false);
+  ASSERT_TRUE(get_log_node(kSiteA).store_snapshot(kShardId, snapshot));
+  ASSERT_TRUE(get_log_node(kSiteA).trim_to_snapshot(kShardId));
+  run_for(2s);
+  const double expected_bytes = get_size_bytes() - earlier_bytes;
+  EXPECT_NEAR(static_cast<double>(get_session(kSiteA).get_status().log_bytes_after_snapshot),
+              expected_bytes, expected_bytes / 4);
+  application_->set_workload_running(true);
+}
+
 TEST_F(LogScenario, PrimaryInstallsWipedMemberWithoutFailover) {
   start({}, {.mean_write_interval = 1ms, .mean_snapshot_interval = 1s});
   get_log_node(kSiteC).wipe_disk();
@@ -233,6 +253,16 @@ TEST_P(FormerMembers, ElectNobodyWhileCurrentOnesAreUnreachable) {
   for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, false);
   EXPECT_TRUE(commits_within(30s));
   EXPECT_GT(scope_.get_counts().at("log_witness_objected"), 0);
+}
+
+TEST_P(FormerMembers, ElectNobodyWhileSeedsWithCurrentOnesAreUnreachable) {
+  start({.log_nodes_per_site = 2});
+  restore_first_membership(/*wipes_third_member=*/GetParam());
+  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, true);
+  restart_data_nodes();
+  EXPECT_FALSE(commits_within(10s));
+  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, false);
+  EXPECT_TRUE(commits_within(30s));
 }
 
 INSTANTIATE_TEST_SUITE_P(, FormerMembers, testing::Bool());

@@ -80,6 +80,7 @@ TEST_P(LostCommit, ReturningMemberQuarantinesLostRecords) {
 
 TEST_P(LostCommit, DeletionOfRemovedLogQuarantinesLostRecords) {
   start_with_bug("bug_delete_conflicting_log");
+  hide_restarts();
   lose_commits_on_reverted_member();
   application_->allow_data_loss();
   for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
@@ -253,11 +254,14 @@ TEST_P(LostCommit, ElectionAfterRevertOutranksEpochsOfMissingMember) {
   require_current_log_to_outrank_returning_member();
 }
 
-TEST_P(LostCommit, ForcedRecoveryOutranksEpochsOfMissingMemberWithoutClock) {
+TEST_P(LostCommit, ForcedRecoveryOutranksEpochFromWrongClock) {
   start_with_bug("bug_force_with_small_epoch_gap");
-  scope_.enable_bug("bug_skip_epochs_only_at_random");
   get_log_node(kSiteC).kill();
-  skip_epochs();
+  constexpr UnixMilliseconds kCenturyMs = 100LL * 365 * 24 * 3600 * 1000;
+  cluster_->shift_all_wall_clocks(kCenturyMs);
+  restart_data_nodes();
+  ASSERT_TRUE(commits_within(5s));
+  cluster_->shift_all_wall_clocks(-kCenturyMs);
   application_->allow_data_loss();
   get_log_node(kSiteA).kill();
   get_log_node(kSiteB).wipe_disk();

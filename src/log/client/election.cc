@@ -11,15 +11,22 @@
 namespace keelkv::log {
 namespace {
 
-// This exceeds what 40,000 elections with the largest gap can skip.
-constexpr std::uint64_t kForcedEpochGap = std::uint64_t{1} << 32;
+// The bits above these count the forced recoveries, so no clock can outrank one. Tools read an
+// epoch as a double, which is exact for the first 63.
+constexpr int kEpochTimeBits = 47;
 
-// Returns `unix_time` in microseconds. Tools read an epoch as a double, so it stays below 2^53.
-Epoch convert_time_to_epoch(UnixMilliseconds unix_time) {
-  constexpr UnixMilliseconds kMaxUnixTime = 8'000'000'000'000;
-  if (reach_injection_point("bug_skip_epochs_only_at_random")) return 0;
-  return static_cast<std::uint64_t>(std::clamp<UnixMilliseconds>(unix_time, 0, kMaxUnixTime)) *
-         1000;
+// Returns an epoch whose low bits are `unix_time`, in units of 10 us since 2025.
+Epoch make_epoch_from_time(std::uint64_t recovery_count, UnixMilliseconds unix_time) {
+  constexpr UnixMilliseconds kStartTime = 1'735'689'600'000;
+  constexpr std::int64_t kUnitsPerMillisecond = 100;
+  // The elections that follow a clock at this limit must not reach the high bits.
+  constexpr std::int64_t kMaxElapsedMs = (std::int64_t{1} << kEpochTimeBits) / 128;
+  const std::int64_t elapsed_ms =
+      reach_injection_point("bug_skip_epochs_only_at_random")
+          ? 0
+          : std::clamp(unix_time, kStartTime, kStartTime + kMaxElapsedMs) - kStartTime;
+  return (recovery_count << kEpochTimeBits) +
+         static_cast<std::uint64_t>(elapsed_ms * kUnitsPerMillisecond);
 }
 
 bool is_leased_to_other(const LogStatus& status, const ElectionInput& input) {
@@ -195,11 +202,10 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   }
   // This election has to outrank any branch of the log that only a missing member knows.
   if (election.is_forced_ || (highest_epoch > 0 && input.epoch_gap > 0)) {
-    highest_epoch = std::max(highest_epoch, convert_time_to_epoch(input.unix_time));
-  }
-  if (election.is_forced_) {
-    highest_epoch +=
-        reach_injection_point("bug_force_with_small_epoch_gap") ? kMinEpochGap : kForcedEpochGap;
+    std::uint64_t recovery_count = std::uint64_t{highest_epoch} >> kEpochTimeBits;
+    if (election.is_forced_ && !reach_injection_point("bug_force_with_small_epoch_gap"))
+      ++recovery_count;
+    highest_epoch = std::max(highest_epoch, make_epoch_from_time(recovery_count, input.unix_time));
   }
   // A missing member may have followed epochs that a reverted member has forgotten. If one of them
   // were used again, equal positions would no longer mean equal records.

@@ -9,7 +9,7 @@ namespace {
 
 // A third member that is connected and does not answer for this long counts as a further fault.
 constexpr Duration kSuspicionDuration = 1s;
-constexpr Epoch kRandomEpochRange = 100'000;
+constexpr Epoch kRandomEpochRange = 10'000;
 
 }  // namespace
 

@@ -254,8 +254,10 @@ class LogNode final : private ProtocolHandler {
   void bind_to_cluster(const std::string& cluster_id) {
     const Status status = storage_->bind_to_cluster(cluster_id);
     if (status) return supersede_other_proofs(*proof_, storage_->get_cluster_id(), node_.name);
-    log_error("cannot use {:?}: {}; start the node on its own directory or on an empty one",
-              node_.directory.native(), status.error().message);
+    log_error(
+        "cannot use {:?}: {}; check which is the current cluster before you start the node on "
+        "another directory",
+        node_.directory.native(), status.error().message);
     std::_Exit(EXIT_FAILURE);
   }
 

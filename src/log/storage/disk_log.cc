@@ -125,12 +125,8 @@ Result<std::string> DiskLog::complete_read(const SegmentRead& request,
 
 Status DiskLog::store_snapshot(const SnapshotDescriptor& snapshot) {
   const Lsn lsn = snapshot.position.lsn;
-  // A longer snapshot of an earlier epoch belongs to a history that the log has discarded.
-  if (snapshot.position < get_snapshot_position() || lsn < get_start().lsn) {
-    return make_error(ErrorCode::kAlreadyExists, "the snapshot at lsn {} is newer than lsn {}",
-                      get_snapshot_position().lsn, lsn);
-  }
-  if (lsn <= std::min(get_commit_hint(), get_end().lsn) && !contents_.contains(snapshot.position)) {
+  if (lsn >= get_start().lsn && lsn <= std::min(get_commit_hint(), get_end().lsn) &&
+      !contents_.contains(snapshot.position)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot has epoch {} at lsn {}, but the log has epoch {}",
                       snapshot.position.epoch, lsn, get_epoch_at(lsn));
@@ -140,6 +136,11 @@ Status DiskLog::store_snapshot(const SnapshotDescriptor& snapshot) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot has epoch {} at lsn {}, but lsn {} has committed in epoch {}",
                       snapshot.position.epoch, lsn, commit.lsn, commit.epoch);
+  }
+  // A longer snapshot of an earlier epoch belongs to a history that the log has discarded.
+  if (snapshot.position < get_snapshot_position() || lsn < get_start().lsn) {
+    return make_error(ErrorCode::kAlreadyExists, "the snapshot at lsn {} is newer than lsn {}",
+                      get_snapshot_position().lsn, lsn);
   }
   write_mutation(ReplaceSnapshot{snapshot});
   return {};
