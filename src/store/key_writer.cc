@@ -34,19 +34,20 @@ std::unique_ptr<Value> collect_members(std::size_t count, MemberProducer produce
 
 }  // namespace
 
-void KeyWriter::measure_replacement(const Entry* old_entry, const Entry* new_entry) {
+void KeyWriter::measure_replacement(TableId table, const Entry* old_entry, const Entry* new_entry) {
   const auto get_size_bytes = [](const Entry* entry) -> std::int64_t {
     return entry == nullptr ? 0 : kTableBytesPerKey + get_entry_memory_bytes(*entry);
   };
   const std::int64_t growth_bytes = get_size_bytes(new_entry) - get_size_bytes(old_entry);
   size_change_.growth_bytes += growth_bytes;
+  if (is_token_table(table)) size_change_.token_bytes += growth_bytes;
   if (growth_bytes < 0) size_change_.removed_bytes += -growth_bytes;
 }
 
 void KeyWriter::replace_entry(Key& key, Entry* new_entry) {
   Entry* old_entry = std::exchange(key.entry_, new_entry);
   if (is_measuring_size_) [[unlikely]] {
-    measure_replacement(old_entry, new_entry);
+    measure_replacement(key.location_.table, old_entry, new_entry);
   }
   state_.replace_entry(key.location_, old_entry, new_entry);
   key.version_ = state_.keyspace.get_version();

@@ -103,7 +103,8 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   SizeChange size_change_;
 
  private:
-  [[gnu::cold]] void measure_replacement(const Entry* old_entry, const Entry* new_entry);
+  [[gnu::cold]] void measure_replacement(TableId table, const Entry* old_entry,
+                                         const Entry* new_entry);
   void put_value(Key& key, std::unique_ptr<Value> value, UnixMilliseconds deadline);
   void track_inherited_deadline(const Key& key);
 };

@@ -9,6 +9,7 @@ namespace keelkv::store {
 struct SizeChange {
   std::int64_t growth_bytes = 0;    // It is negative if the data shrinks.
   std::uint64_t removed_bytes = 0;  // The size of the deleted keys and elements.
+  std::int64_t token_bytes = 0;     // This part of `growth_bytes` is in tokens.
 };
 
 // Returns whether a deletion is likely to shrink the next snapshot by more than it adds to the log.

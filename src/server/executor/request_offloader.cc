@@ -78,8 +78,7 @@ class RequestOffloader::Execution {
  private:
   // Throws a RequestInterruption if a copy or the log has no room for the result.
   void wait_for_reservations() {
-    resources_.set_result_size(transaction_.get_size_change().growth_bytes,
-                               transaction_.get_effects_bytes());
+    resources_.set_result_size(transaction_.get_size_change(), transaction_.get_effects_bytes());
     if (!resources_.has_large_result()) return;
     shard::SpaceDecision decision = shard::SpaceDecision::kPending;
     while (true) {

@@ -33,6 +33,8 @@ constexpr int kMaxPreemptionMilliseconds = 1000;
 constexpr std::uint64_t kMaxAllowanceBytes = 4 * kMiB;
 // The margin of a log node covers this much of every shard's group.
 constexpr std::uint64_t kUnreservedLogBytes = 512 * kKiB;
+// Full disks refuse every reservation, so a deletion that frees space takes this much of `reserve`.
+constexpr std::uint64_t kUnreservedDeletionBytes = 2 * kMiB;
 
 // Returns whether `byte_count` is small enough to need no reservation on other nodes.
 bool is_exempt(std::uint64_t byte_count, std::uint64_t max_bytes) {
@@ -186,9 +188,13 @@ void RequestResources::reserve_result_memory(std::size_t byte_count) {
 }
 
 // A script does not announce its result, because it is not known before the script has ended.
-void RequestResources::set_result_size(std::int64_t growth_bytes, std::uint64_t record_bytes) {
-  if (std::cmp_greater(growth_bytes, result_bytes_.load())) result_bytes_ = growth_bytes;
-  record_bytes_ = record_bytes;
+void RequestResources::set_result_size(const store::SizeChange& change,
+                                       std::uint64_t record_bytes) {
+  if (std::cmp_greater(change.growth_bytes, result_bytes_.load()))
+    result_bytes_ = change.growth_bytes;
+  const bool is_exempt_deletion = is_removal(flags_) && record_bytes <= kUnreservedDeletionBytes &&
+                                  store::frees_disk_space(change.removed_bytes, record_bytes);
+  record_bytes_ = is_exempt_deletion ? 0 : record_bytes;
 }
 
 bool RequestResources::has_large_result() const {
@@ -223,7 +229,9 @@ std::string RequestResources::get_error() const {
   }
   if (refusal_ == SpaceDecision::kGranted) return {};
   if (refusal_ == SpaceDecision::kOutOfLogSpace) {
-    return "OOM the disks of the log nodes have no room for the result; nothing was changed";
+    return fmt::format(
+        "OOM the disks of the log nodes have no room for the result; nothing was changed{}",
+        is_removal(flags_) ? ". Remove fewer elements at a time." : "");
   }
   return is_removal(flags_) ? "OOM a removal of this size needs more memory than 'maxmemory' "
                               "leaves; nothing was changed. Remove fewer elements at a time."

@@ -38,7 +38,7 @@ class RequestResources final : private WorkMonitor {
   // See commands::Environment::reserve_result_memory().
   void reserve_result_memory(std::size_t byte_count);
   // A request that logs its writes as one record calls this once it has executed.
-  void set_result_size(std::int64_t growth_bytes, std::uint64_t record_bytes);
+  void set_result_size(const store::SizeChange& change, std::uint64_t record_bytes);
   // Returns false if reserve_space() would grant an empty SpaceUsage in any case.
   bool has_large_result() const;
 

@@ -31,8 +31,10 @@ std::optional<std::string_view> find_refusal(const WriteLimits& limits,
   // A deletion from a shared value takes memory until the value is merged.
   const bool may_grow = !is_deletion || request.token != nullptr;
   if (const auto& margin = limits.memory_margin; margin && may_grow && change.growth_bytes > 0) {
-    // No other request can use up the margin for the tokens of deletions.
-    const std::int64_t max_bytes = (is_deletion ? 2 : 1) * margin->size_bytes;
+    // No other request can use up the margin for the tokens of deletions and pops.
+    const bool is_removal =
+        is_deletion || (change.removed_bytes > 0 && change.growth_bytes <= change.token_bytes);
+    const std::int64_t max_bytes = (is_removal ? 2 : 1) * margin->size_bytes;
     if (margin->used_bytes + change.growth_bytes > max_bytes) return kOutOfMemoryError;
   }
 
@@ -66,8 +68,14 @@ WriteLimits WriteLimiter::sample_limits(const PortExecutor& port) {
   WriteLimits limits{.space_level = port.find_shard()->get_log_space_level()};
   if (port.get_available_memory_bytes() > 0) [[likely]] {
     used_margin_bytes_ = 0;
+    min_data_bytes_ = INT64_MAX;
     return limits;
   }
+  // Expiry returns the margin too, which no request measures.
+  const auto data_bytes =
+      static_cast<std::int64_t>(port.find_shard()->get_database().get_memory_bytes());
+  min_data_bytes_ = std::min(min_data_bytes_, data_bytes);
+  used_margin_bytes_ = std::min(used_margin_bytes_, data_bytes - min_data_bytes_);
   const std::uint64_t node_margin_bytes =
       std::max<std::uint64_t>(port.get_settings().max_memory_bytes / kMarginDivisor, kMiB);
   const std::size_t copy_count = std::max<std::size_t>(port.get_topology().local_copies.size(), 1);

@@ -35,13 +35,14 @@ struct WriteLimits {
 // Counts how much one shard has grown since it reached the memory limit.
 class WriteLimiter {
  public:
-  // Precondition: `port` has a shard.
+  // Precondition: `port` has a shard that is not offloaded.
   WriteLimits sample_limits(const PortExecutor& port);
   // Call this once a request that ran under `limits` has logged its writes.
   void record_growth(const WriteLimits& limits, std::int64_t growth_bytes);
 
  private:
   std::int64_t used_margin_bytes_ = 0;
+  std::int64_t min_data_bytes_ = INT64_MAX;  // The shard's least size since it reached the limit.
 };
 
 }  // namespace keelkv::server

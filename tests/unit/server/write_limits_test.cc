@@ -121,6 +121,20 @@ TEST_F(WriteLimitsTest, DeletionsContinueOnceTheMarginIsUsedUp) {
   EXPECT_EQ(execute({"DEL", "{k}c"}), "1");
 }
 
+TEST_F(WriteLimitsTest, PopsWithTokensHaveTheirOwnMarginAndFreedMemoryReturnsIt) {
+  execute({"RPUSH", "{k}queue", "a", "b"});
+  execute({"SET", "{k}value", "1"});
+  node_.port.set_memory_headroom(0);
+  const auto make_request = [](const std::string& index) {
+    return Command{"IDEMPOTENT", "{k}" + index, "EX", "1", "GETEX", "{k}value", "PERSIST"};
+  };
+  const int initial_count = repeat_until_refused(make_request);
+  EXPECT_THAT(execute({"IDEMPOTENT", "{k}pop", "LPOP", "{k}queue"}), HasSubstr(R"("a")"));
+  // As with expiry, no request measures the memory that this frees in the background.
+  execute({"FLUSHTOKENS"});
+  EXPECT_GT(repeat_until_refused(make_request), initial_count / 2);
+}
+
 TEST_F(WriteLimitsTest, LargeCommandThatGrowsAtTheMemoryLimitIsUndone) {
   execute({"SET", "{k}value", std::string(3 * kMiB, 'v')});
   node_.port.set_memory_headroom(0);
