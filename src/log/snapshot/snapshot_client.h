@@ -14,8 +14,9 @@ namespace keelkv::log {
 // copies the snapshot from another. Destroying an unpublished upload discards it. Not thread-safe.
 class SnapshotUpload {
  public:
+  // The queue of a slow member takes only a small part of the node's `max_memory_bytes`.
   SnapshotUpload(const io::PeerContext& context, const std::vector<io::PeerAddress>& members,
-                 ShardId shard);
+                 ShardId shard, std::uint64_t max_memory_bytes = UINT64_MAX);
   ~SnapshotUpload();
 
   // Blocks while the members pace the upload. Fails once no member is left.

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxQueuedBytes = 256 * kKiB;
 // The last member may lag by this much, which exceeds the socket buffers. The upload then runs at
 // the pace of the other two in between, and so measures how much the last one delays it.
 constexpr std::size_t kMaxStragglerQueuedBytes = 16 * kMiB;
+// A growing queue takes over twice its size, and is outside the node's memory budget.
+constexpr std::uint64_t kNodeBytesPerQueuedByte = 256;
 constexpr Duration kQuorumTimeout = 60s;
 
 // This is how long the upload waits for the last member once two sites are ready.
@@ -30,8 +32,10 @@ constexpr std::uint64_t kMinVerifiedBytesPerSecond = 10 * kMiB;
 class SnapshotUpload::Implementation {
  public:
   Implementation(const io::PeerContext& context, const std::vector<io::PeerAddress>& addresses,
-                 ShardId shard)
-      : shard_(shard) {
+                 ShardId shard, std::uint64_t max_memory_bytes)
+      : shard_(shard),
+        max_straggler_bytes_(std::clamp<std::uint64_t>(max_memory_bytes / kNodeBytesPerQueuedByte,
+                                                       kMaxQueuedBytes, kMaxStragglerQueuedBytes)) {
     for (const io::PeerAddress& address : addresses) connect_member(context, address);
     broadcast_request(BeginUpload{shard});
   }
@@ -44,8 +48,8 @@ class SnapshotUpload::Implementation {
       return member.channel->get_queued_bytes() <= kMaxQueuedBytes;
     };
     // A member that is the last to connect may still be one of the two fastest.
-    const auto may_stay_behind = [](const Member& member) {
-      return member.channel->get_queued_bytes() <= kMaxStragglerQueuedBytes;
+    const auto may_stay_behind = [this](const Member& member) {
+      return member.channel->get_queued_bytes() <= max_straggler_bytes_;
     };
     if (!wait_for_quorum(kQuorumTimeout, is_drained)) return remove_members_unless(is_drained);
     if (std::ranges::all_of(members_, [&](const Member& member) {
@@ -172,6 +176,7 @@ class SnapshotUpload::Implementation {
   }
 
   ShardId shard_;
+  const std::size_t max_straggler_bytes_;
   std::uint64_t uploaded_bytes_ = 0;
   const MonotonicTime start_time_ = MonotonicClock::now();
   Duration straggler_duration_{};  // The sections have waited this long for the last member.
@@ -182,8 +187,10 @@ class SnapshotUpload::Implementation {
 };
 
 SnapshotUpload::SnapshotUpload(const io::PeerContext& context,
-                               const std::vector<io::PeerAddress>& members, ShardId shard)
-    : implementation_(std::make_unique<Implementation>(context, members, shard)) {}
+                               const std::vector<io::PeerAddress>& members, ShardId shard,
+                               std::uint64_t max_memory_bytes)
+    : implementation_(std::make_unique<Implementation>(context, members, shard, max_memory_bytes)) {
+}
 
 SnapshotUpload::~SnapshotUpload() = default;
 

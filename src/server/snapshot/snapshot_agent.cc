@@ -85,6 +85,7 @@ TransferOptions SnapshotAgent::make_transfer_options(TransferLimiter::Permit per
                                                      Lsn min_snapshot_lsn) const {
   TransferOptions options{.peer_context = context_.peer_context,
                           .shard_id = shard_.get_id(),
+                          .max_memory_bytes = context_.max_memory_bytes,
                           .permit = std::move(permit)};
   auto members = shard_.get_log_session().get_status().members;
   std::ranges::stable_partition(members, [](const log::MemberStatus& member) {

@@ -82,7 +82,8 @@ class SnapshotUploader::SharedState {
   }
 
   Result<std::uint64_t> upload(const TransferOptions& options) {
-    log::SnapshotUpload upload(options.peer_context, options.members, options.shard_id);
+    log::SnapshotUpload upload(options.peer_context, options.members, options.shard_id,
+                               options.max_memory_bytes);
     store::SnapshotVerifier verifier;
     std::string compressed;
     std::uint64_t uploaded_bytes = 0;

@@ -34,6 +34,7 @@ struct TransferOptions {
   io::PeerContext peer_context;
   std::vector<io::PeerAddress> members;
   ShardId shard_id = 0;
+  std::uint64_t max_memory_bytes = UINT64_MAX;
   // It is held until the thread ends.
   TransferLimiter::Permit permit;
 };
