@@ -6,7 +6,7 @@
 
 **Cause.** Each node derived the seed of its hash tables from its own file, and a cursor is a position in hash order.
 
-**Fix.** The controller records its seed in the cluster map's settings once it has a password, and a node adopts that seed before it starts its first copy. Release 0.3 derives the same seed from the same password and preserves the entry, so this needs no new cluster version. A cursor has no room for a fingerprint of the seed.
+**Fix.** The controller records its seed in the cluster map's settings once it has a password and the cluster has version 3, and a node adopts that seed before it starts its first copy. The first fix did not wait for that version, and a second tester showed that a node then had another seed after a password change and a rollback to release 0.3. A cursor has no room for a fingerprint of the seed.
 
 A seed without a password is public, and recording it would let clients choose colliding keys for good. So the restart that gives a cluster its first password still changes the seed.
 

@@ -15,3 +15,6 @@
 A client that closes only its sending side gets no reply to a pop that has to wait for a stream or a primary. That pop is not executed.
 
 A push that executes before the close has reached the primary still goes to that client, as in Valkey.
+
+**Corrections.** A second model tester found two gaps. A pop behind another request that had waited is now abandoned too (`blpop_behind_waiting_write_pops_for_closed_connection.py`).
+`CLIENT KILL` used an outdated count of unsent bytes, and looked only at the oldest request (`killed_client_with_pipeline_loses_element.py`).

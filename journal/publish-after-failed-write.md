@@ -13,3 +13,5 @@ A request that arrives after the write has failed cannot be told from one that t
 **Tests.** `tests/regression/clients/publish_after_redirected_write.py`, `publish_after_failed_write_on_site_address.py` and `test_only_the_pipeline_of_a_redirected_write_publishes_nothing`.
 
 **Cost.** On a connection that several callers share, one's failed write can make another's `PUBLISH` fail.
+
+**Correction.** A second model tester showed that a gateway's own refusal also dropped the messages of earlier unanswered requests. Each request now has its own flag (`message_before_failed_write_is_dropped.py`).

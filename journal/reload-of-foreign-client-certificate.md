@@ -6,7 +6,7 @@
 
 **Cause.** Only the certificate for peers was checked against the node's name.
 
-**Fix.** A reload is refused if the loaded certificate names `client_host` or `host` and the new one names neither. Clients need not verify names, so a node still starts with any certificate.
+**Fix.** A reload is refused if the new certificate lacks `client_host` although the loaded one names it, or lacks `host` although the loaded one names only that. The first fix accepted either name, as a second tester showed. Clients need not verify names, so a node still starts with any certificate.
 
 **Tests.** `tests/regression/guards/reload_accepts_client_certificate_of_other_host.py`.
 

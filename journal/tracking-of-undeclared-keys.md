@@ -12,3 +12,5 @@ All keys are invalidated behind the reply if the keys are unknown: after a patte
 **Tests.** `tests/regression/documented/tracking_misses_undeclared_script_key.py`, `test_undeclared_keys_of_scripts_are_tracked` and `test_keys_that_a_pattern_selects_are_invalidated`.
 
 **Cost.** A tracking client's scripts copy the names that they read. The link has a new item, which a primary sends only to a gateway that asks for it.
+
+**Correction.** A second model tester showed that a slow script got a false `OOM`, because the arguments of each read were copied for the worker. The offload thread now collects at most 1 MiB of names, and passes them on once (`tracked_script_gets_false_oom.py`).

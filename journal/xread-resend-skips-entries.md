@@ -14,3 +14,5 @@ Resolving it on the gateway's copy was rejected, because a copy that lags would 
 **Tests.** `tests/regression/clients/xread_dollar_resend_skips_entries.py` and `test_forwarding.py::test_resent_stream_reads_keep_their_positions`.
 
 **Cost.** Each blocked `XREAD` returns its arguments to the gateway.
+
+**Correction.** A second model tester showed that the first fix kept the ID of an `XADD` that never committed. The primary now reports such a command as blocked only after the state that it has read has committed (`xread_resend_keeps_id_of_lost_write.py`).

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -123,13 +124,12 @@ UnixMilliseconds compute_authority_expiry_time(SSL_CTX* context) {
   return first_valid == times.end() ? *times.rbegin() : *first_valid;
 }
 
-bool has_any_host(SSL_CTX* context, const std::vector<std::string>& hosts) {
+bool has_host(SSL_CTX* context, const std::string& host) {
   X509* const certificate = context == nullptr ? nullptr : SSL_CTX_get0_certificate(context);
-  return certificate != nullptr && std::ranges::any_of(hosts, [&](const std::string& host) {
-           return (is_numeric_host(host)
-                       ? X509_check_ip_asc(certificate, host.c_str(), 0)
-                       : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
-         });
+  return certificate != nullptr &&
+         (is_numeric_host(host)
+              ? X509_check_ip_asc(certificate, host.c_str(), 0)
+              : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
 }
 
 // The first handshake would otherwise decode these, and publish them to the other threads with an
@@ -177,9 +177,11 @@ Status TlsContext::reload() {
                                                ? SSL_CTX_set_default_verify_paths(context)
                                                : SSL_CTX_load_verify_file(context, ca_file.c_str()),
                                            "CA", ca_file));
-  if (has_any_host(context_.load().get(), client_hosts) && !has_any_host(context, client_hosts)) {
+  const auto client_host =
+      std::ranges::find_if(client_hosts, std::bind_front(has_host, context_.load().get()));
+  if (client_host != client_hosts.end() && !has_host(context, *client_host)) {
     return make_error(ErrorCode::kInvalidArgument, "clients would refuse {:?} for host {}",
-                      certificate_file, client_hosts.front());
+                      certificate_file, *client_host);
   }
   KEELKV_ASSIGN_OR_RETURN(const UnixMilliseconds own_expiry_time,
                           check_own_certificate(context, options_));

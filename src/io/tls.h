@@ -30,7 +30,7 @@ struct TlsOptions {
   // too.
   std::string own_host;
   TlsRole role = TlsRole::kClient;  // Loading checks that the certificate's key usage allows it.
-  // Clients may verify these names, so a reload must keep one if the loaded certificate has one.
+  // Clients may verify these names, so a reload must keep the first that the loaded one has.
   std::vector<std::string> client_hosts;
 };
 

@@ -36,7 +36,8 @@ KEELKV_MAP_STRUCT(log::StatusRequest, StatusRequest, request_id);
 KEELKV_MAP_STRUCT(log::StatusResult, StatusResult, request_id, status, node_time);
 KEELKV_MAP_STRUCT(log::SyncMark, SyncMark, incarnation, synced_sequence, nonce);
 KEELKV_MAP_STRUCT(log::Watch, Watch, feed_id, position, byte_limit, commit, sync_mark, is_member,
-                  tie_breaker, machine_id, needs_acknowledgements, leader_epoch, cluster_id);
+                  tie_breaker, machine_id, needs_acknowledgements, leader_epoch, cluster_id,
+                  is_gateway);
 KEELKV_MAP_STRUCT(log::Unwatch, Unwatch);
 KEELKV_MAP_STRUCT(log::Prepare, Prepare, epoch, proposer, known_membership, proposed_membership,
                   lease_evidence, exclusion, elected_epoch);

@@ -271,8 +271,11 @@ void Session::abort() {
 
 void Session::close_or_abort() {
   const GatewayClient* const client = find_gateway_client();
-  const bool may_take_element = client != nullptr && client->is_blocking_request_first();
-  may_take_element&& socket_queued_bytes_ == 0 ? close_after_replies() : abort();
+  const bool may_take_element = client != nullptr && client->has_blocking_request();
+  // A client with more queued output is not reading, and would keep its connection for ever.
+  (may_take_element && connection_->get_queued_bytes() <= kUnreservedBufferBytes)
+      ? close_after_replies()
+      : abort();
 }
 
 void Session::receive_message(const Message& message, const std::string* pattern) {

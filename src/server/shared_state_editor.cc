@@ -10,7 +10,7 @@
 namespace keelkv::server {
 namespace {
 
-// Earlier releases preserve this entry of the settings table, and ignore it.
+// This entry of the settings table needs ClusterVersion::k3, because release 0.3 would ignore it.
 constexpr std::string_view kHashSeedKey = "hash-seed";
 
 using commands::Arguments;
@@ -169,7 +169,8 @@ Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
 }
 
 Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) const {
-  if (!hash_seed_ || map.settings.contains(kHashSeedKey)) return {};
+  if (!hash_seed_ || map.get_version() < ClusterVersion::k3 || map.settings.contains(kHashSeedKey))
+    return {};
   return {{SharedTableId::kSettings, std::string(kHashSeedKey), encode(*hash_seed_)}};
 }
 

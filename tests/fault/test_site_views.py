@@ -166,6 +166,34 @@ def test_lagging_gateway_of_a_moved_slot_does_not_redirect_back(start_cluster, i
     assert max(redirect_counts) <= 2
 
 
+@pytest.mark.xfail(
+    reason="journal/shard-channel-redirection-loop.md", raises=pytest.fail.Exception, strict=False
+)
+def test_lagging_gateways_do_not_redirect_a_shard_channel_to_each_other(start_cluster):
+    cluster = start_cluster(shard_count=4, settings={"server.write_timeout": "6s"})
+    addresses = [get_site_addresses(cluster, "c")[0]] * 1000
+    cluster.run_local("delay", "log-c1", "--delay-ms", 60)
+    with ThreadPoolExecutor() as executor, ExitStack() as connections:
+        connect = cache(lambda address: connections.enter_context(Connection(address)))
+
+        def publish(channel):
+            """Follows as many redirections as stock clients do, and remembers the last one."""
+            for _ in range(16):
+                command = ("SPUBLISH", channel, "message")
+                (reply,) = connect(addresses[channel]).execute_pipeline([command])
+                if not isinstance(reply, ReplyError) or reply.code != "MOVED":
+                    return
+                addresses[channel] = reply.message.split()[2]
+            pytest.fail(f"channel {channel} was redirected 16 times")
+
+        for channel in range(len(addresses)):
+            publish(channel)
+        resharding = executor.submit(cluster.run_cluster, "reshard", "--shards", 2)
+        for index in takewhile(lambda _: not resharding.done(), count()):
+            publish(index % len(addresses))
+        resharding.result()
+
+
 def test_direct_ports_take_precedence_in_a_small_port_range(start_cluster):
     cluster = start_cluster(settings={"data_nodes.client_port_count": 4})
     home = get_site_addresses(cluster, "b")[0]

@@ -289,6 +289,7 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
   }
   watch.machine_id = options.machine_id;
   watch.leader_epoch = status_.leader_epoch;
+  watch.is_gateway = needs_acknowledgements_;
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
   return watch;
 }

@@ -128,8 +128,13 @@ bool HostedLog::has_reader_before(Lsn lsn) const {
   const MonotonicTime since = context_.environment.get_time() - kReaderTimeout;
   const std::optional<CatchUpRead>& read = last_catch_up_read_;
   if (read && read->time > since && read->previous_lsn < lsn) return true;
+  const Lsn start_lsn = acceptor_.get_log() == nullptr ? lsn : acceptor_.get_log()->get_start().lsn;
   return std::ranges::any_of(watchers_, [&](const Watcher& watcher) {
-    return watcher.watch_time > since && watcher.feed && watcher.feed->is_before(lsn);
+    if (watcher.watch_time <= since) return false;
+    // A gateway whose own member has stopped receiving will continue its feed here.
+    return watcher.feed ? watcher.feed->is_before(lsn)
+                        : watcher.gateway_lsn != 0 && watcher.gateway_lsn >= start_lsn &&
+                              watcher.gateway_lsn < lsn;
   });
 }
 
@@ -221,6 +226,7 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   watcher->watch_time = context_.environment.get_time();
+  watcher->gateway_lsn = watch.is_gateway ? watch.commit.lsn : Lsn();
   watcher->is_member = watch.is_member;
   watcher->leader_epoch = watch.leader_epoch;
   watcher->needs_acknowledgements = watch.needs_acknowledgements && watch.is_member;

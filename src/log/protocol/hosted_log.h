@@ -67,6 +67,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
     ConnectionId connection = 0;
     std::shared_ptr<FeedSender> feed;
     MonotonicTime watch_time;
+    Lsn gateway_lsn = 0;  // This is what the copy has applied if it is a gateway, and otherwise 0.
     bool is_member = false;
     bool needs_acknowledgements = false;
     Epoch leader_epoch = 0;

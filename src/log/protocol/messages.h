@@ -119,7 +119,8 @@ struct Watch {
   bool needs_acknowledgements = false;  // The copy asks for an AcknowledgementReport per sync.
   // The highest epoch that the copy knows to have been won. It recognizes no leader of a lower one.
   Epoch leader_epoch = 0;
-  std::string cluster_id;  // The copy belongs to this cluster. It is empty if that is unknown.
+  std::string cluster_id;   // The copy belongs to this cluster. It is empty if that is unknown.
+  bool is_gateway = false;  // The copy forwards requests, and needs their receipts from the log.
 };
 
 struct Unwatch {

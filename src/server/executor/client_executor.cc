@@ -106,6 +106,9 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
                                      const store::KeyLocation* first_key, MonotonicTime& now,
                                      std::string_view request_bytes) {
   CallRecorder& recorder = get_port_executor().get_recorder();
+  if (is_waiting() || slow_request_cost_) [[unlikely]] {
+    has_left_during_wait_ |= is_leaving();
+  }
   if (slow_request_cost_) [[unlikely]] {
     slow_request_cost_->request_bytes = request_bytes.size();
     recorder.record_cost(*spec, arguments, *std::exchange(slow_request_cost_, {}), get_info());
@@ -150,6 +153,11 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     std::string_view request_bytes) {
   if (forwarded_client_ != nullptr && forwarded_client_->take_framing(spec, arguments))
     return false;
+  if (has_left_during_wait_ && is_blocking_pop(spec) && find_command_queue() == nullptr)
+      [[unlikely]] {
+    state_.enter_state(kWaiting);  // See has_abandoned_pop().
+    return false;
+  }
   if (gateway_client_ && (gateway_client_->must_wait(spec) ||
                           gateway_client_->must_wait_for_link(request_bytes.size()))) {
     has_used_key_ |= spec.has_keys();

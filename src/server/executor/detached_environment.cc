@@ -42,7 +42,12 @@ void DetachedEnvironment::detach_client() {
 }
 
 std::vector<Message> DetachedEnvironment::take_messages() {
-  if (client_ != nullptr) run_on_client([](RequestRunner&) {});
+  if (client_ != nullptr) {
+    run_on_client([this](RequestRunner& client) {
+      if (ScriptReads* reads = client.find_script_reads())
+        reads->add_reads(std::exchange(script_reads_, {}));
+    });
+  }
   return std::exchange(messages_, {});
 }
 
@@ -165,12 +170,7 @@ std::optional<std::string> DetachedEnvironment::check_script_command(const Comma
     notify_client([&spec](RequestRunner& client) {
       client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());
     });
-    if (records_script_reads_ && spec.has_flag(commands::kReadOnly)) {
-      notify_client([&spec, owned_arguments = OwnedArguments(arguments)](RequestRunner& client) {
-        if (ScriptReads* reads = client.find_script_reads())
-          reads->add_command(spec, owned_arguments.get());
-      });
-    }
+    if (records_script_reads_) script_reads_.add_command(spec, arguments);
   } else {
     call_client(
         [&](RequestRunner& client) { error = client.check_script_command(spec, arguments); });

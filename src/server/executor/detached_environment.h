@@ -11,6 +11,7 @@
 #include "server/executor/atomic_request.h"
 #include "server/executor/offload_thread.h"
 #include "server/executor/request_resources.h"
+#include "server/executor/script_reads.h"
 #include "server/subscription_registry.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
@@ -126,6 +127,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::string reply_buffer_;
   resp::ReplyWriter reply_;
   std::vector<Notification> notifications_;
+  ScriptReads script_reads_;  // take_messages() passes these to the client.
   // EXEC has checked the block's commands for the user from before its AUTH or HELLO.
   bool has_authenticated_ = false;
   bool has_time_limit_ = false;

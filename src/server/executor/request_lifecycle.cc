@@ -47,8 +47,7 @@ std::string RequestLifecycle::describe_unconfirmed_users(std::optional<Slot> slo
 
 std::string RequestLifecycle::encode_resolved_request() const {
   std::string bytes;
-  if (blocked_command_ && blocked_command_->has_replaced_arguments())
-    resp::ReplyWriter(bytes).write_bulk_string_array(blocked_command_->get_request().arguments);
+  resp::ReplyWriter(bytes).write_bulk_string_array(blocked_command_->get_request().arguments);
   return bytes;
 }
 
@@ -102,6 +101,7 @@ void RequestLifecycle::delegate_request() {
 void RequestLifecycle::finish_delegated_request(absl::FunctionRef<void()> write_reply) {
   state_.enter_state(kExecuting);
   forget_arrival_round();
+  has_left_during_wait_ |= is_leaving();
   const std::size_t reply_begin = get_reply().get_position();
   try {
     write_reply();

@@ -47,12 +47,14 @@ class RequestLifecycle : public ClientEnvironment {
   // Returns whether a blocking pop has waited for its admission until its client left. Like a
   // blocked one, it must not execute.
   bool has_abandoned_pop() const {
-    return is_waiting() && last_command_ != nullptr &&
-           last_command_->has_flag(commands::kBlocking) &&
-           last_command_->has_flag(commands::kWrite) && is_leaving();
+    return is_waiting() && last_command_ != nullptr && is_blocking_pop(*last_command_) &&
+           is_leaving();
   }
-  // Returns the RESP form of the blocked command if its handler has replaced an argument, such as
-  // the `$` of XREAD, and otherwise an empty string.
+  // Returns whether the blocked command's handler has replaced an argument, such as `$` of XREAD.
+  bool has_resolved_request() const {
+    return blocked_command_ && blocked_command_->has_replaced_arguments();
+  }
+  // Returns the RESP form of that command. Precondition: has_resolved_request().
   std::string encode_resolved_request() const;
   bool has_pending_request() const { return !state_.is_in(RequestState::kIdle) && !is_waiting(); }
   // Returns whether another thread or component has the request, and will call back.
@@ -121,6 +123,9 @@ class RequestLifecycle : public ClientEnvironment {
   void finish_delegated_request(absl::FunctionRef<void()> write_reply);
 
  protected:
+  static bool is_blocking_pop(const commands::CommandSpec& spec) {
+    return spec.has_flag(commands::kBlocking) && spec.has_flag(commands::kWrite);
+  }
   // Returns the offsets in the client's input of the current request, and of the input's end.
   virtual std::pair<std::uint64_t, std::uint64_t> get_unconsumed_input() const { return {}; }
   // Sends the outbox after the commit of `dependency` and of the client's earlier writes.
@@ -138,6 +143,8 @@ class RequestLifecycle : public ClientEnvironment {
 
   RequestStateMachine state_;
   bool has_large_arguments_ = false;
+  // The client left before a request had ended its wait, so the pops behind that are abandoned.
+  bool has_left_during_wait_ = false;
   bool is_request_slow_ = false;  // The waiting request needs no further attempt on the worker.
   // The block's further attempts on the worker end after their checks. Undone writes leave layers
   // in their values, so a fork that waits for the merge of those would otherwise never start.

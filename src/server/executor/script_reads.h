@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <iterator>
 #include <string>
 #include <vector>
 
@@ -26,6 +28,11 @@ struct ScriptReads {
       size_bytes += kKeyOverheadBytes + arguments[index].size();
       if (!is_incomplete()) keys.emplace_back(arguments[index]);
     }
+  }
+
+  void add_reads(ScriptReads reads) {
+    size_bytes += reads.size_bytes;
+    std::ranges::move(reads.keys, std::back_inserter(keys));
   }
 
   std::vector<std::string> keys;

@@ -201,17 +201,23 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
 void ForwardedClient::send_replies() {
   if (is_cancelled()) return;
   shard::ReplyGate& gate = executor_->get_output().get_gate();
-  if (!gate.is_empty()) gate.release_replies(*this, stream_.may_offer());
+  // The gateway keeps a resolved request across failovers, so the state that it shows must commit.
+  const bool is_resolved = executor_->has_resolved_request();
+  if (!gate.is_empty()) gate.release_replies(*this, stream_.may_offer() && !is_resolved);
   if (!backlog_.empty()) [[unlikely]] {
     send_backlog(/*must_send_all=*/false);
   }
   if (!gate.is_empty()) return;
-  if (backlog_.empty()) executor_->get_output().forget_released_replies();
   if ((executor_->is_blocked() || executor_->has_abandoned_pop()) &&
       std::exchange(blocked_sequence_, executing_sequence_) != executing_sequence_) [[unlikely]] {
+    const shard::Dependency& dependency = executor_->get_output().get_last_dependency();
+    const bool is_committed =
+        dependency.lsn == 0 ||
+        stream_.get_port().find_shard()->get_commit_tracker().is_committed(dependency);
     send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U,
-               executor_->encode_resolved_request()});
+               is_resolved && is_committed ? executor_->encode_resolved_request() : std::string()});
   }
+  if (backlog_.empty()) executor_->get_output().forget_released_replies();
 }
 
 void ForwardedClient::send_final_replies() {

@@ -55,6 +55,11 @@ GatewayClient::~GatewayClient() {
   gateway_.remove_client(index_, get_next_sequence());
 }
 
+bool GatewayClient::has_blocking_request() const {
+  return std::any_of(requests_.data(), requests_.data() + requests_.size(),
+                     std::mem_fn(&Request::may_block));
+}
+
 void GatewayClient::wake() { client_.wake(); }
 
 ClientTracker* GatewayClient::find_tracker(SequenceNumber sequence) const {
@@ -187,9 +192,7 @@ GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::opt
   request.may_write = (flags & kWriteFlags) != 0;
   request.is_muted = client_.get_output().get_mode() != ReplyMode::kOn;
   request.follows_watch = is_primary_watching_;
-  if (client_.follows_failed_write()) [[unlikely]] {
-    failed_end_sequence_ = get_next_sequence();
-  }
+  request.follows_failed_write = client_.follows_failed_write();
   return &request;
 }
 
@@ -494,7 +497,8 @@ void GatewayClient::answer_first_request(std::string_view reply) {
   }
   if (!messages_.empty() && messages_.begin()->first == first_sequence_) [[unlikely]] {
     PortExecutor& port = client_.get_port_executor();
-    if (first_sequence_ < failed_end_sequence_) messages_.begin()->second.clear();
+    if (request.follows_failed_write || first_sequence_ < failed_end_sequence_)
+      messages_.begin()->second.clear();
     for (Message& message : messages_.begin()->second)
       port.get_outbox().add_message(std::move(message));
     port.publish_messages({});

@@ -66,11 +66,10 @@ class GatewayClient {
   bool has_unanswered_request() const { return !requests_.empty(); }
   // Returns whether the oldest request waits for a key on the primary.
   bool is_blocked() const { return blocked_sequence_ == first_sequence_ || is_abandoned(); }
-  // Returns whether the oldest request is a blocking command, which may have taken an element.
-  bool is_blocking_request_first() const {
-    return has_unanswered_request() && requests_[0].may_block;
-  }
-  // Returns whether it is certain that it will take no element, because the client is leaving.
+  // Returns whether an unanswered request is a blocking command, which may have taken an element.
+  bool has_blocking_request() const;
+  // Returns whether it is certain that the oldest will take no element, because the client is
+  // leaving.
   bool is_abandoned() const { return withheld_sequence_ == first_sequence_; }
   // See ClientExecutor::unblock(). Precondition: is_blocked().
   void unblock(std::string_view error);
@@ -117,6 +116,7 @@ class GatewayClient {
     bool is_repeatable_read = false;
     bool is_muted = false;
     bool follows_watch = false;
+    bool follows_failed_write = false;
     bool has_record = false;
     bool has_tracked_script = false;
   };
@@ -202,7 +202,8 @@ class GatewayClient {
   SequenceNumber logged_end_sequence_ = 0;
   SequenceNumber skipped_end_sequence_ = 0;
   SequenceNumber link_wait_sequence_ = 0;
-  // The requests before this one follow a failed write in their pipeline, and publish nothing.
+  // The requests before this one were sent before a write was known to have failed on the primary,
+  // and publish nothing.
   SequenceNumber failed_end_sequence_ = 0;
   // The last invalidation waits behind the requests before the first. The client has been told of
   // it ahead of the second.

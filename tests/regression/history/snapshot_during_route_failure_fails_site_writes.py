@@ -23,7 +23,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "snapshot during route failure fails site writes"
 
 ROUND_COUNT = 5
 

@@ -1,0 +1,15 @@
+# Bug: a trim during a route failure failed the writes of site clients
+
+**Found by** an independent model tester of recorded histories.
+
+**Symptom.** If a snapshot followed within a second of a failed route, every write in flight on a site address got `UNCERTAIN`.
+
+**Cause.** The gateway's copy still took its feed from its own member, which received nothing. The third site's member delayed trims only for its own feeds, so it trimmed past that copy, which then skipped its receipts by loading the snapshot.
+
+**Fix.** A copy that takes early replies says so in its `Watch`. Every member delays a trim for such a copy, if it still has the entries that the copy needs. With `server.early_replies = false`, only the member that feeds a copy waits for it.
+
+Waiting for every copy without a feed was tried first. Copies report their positions once a second, so that delayed nearly every trim under writes.
+
+**Tests.** `tests/regression/history/snapshot_during_route_failure_fails_site_writes.py`.
+
+**Cost.** The trims of a shard with site clients happen up to 2.5 s later, and a lagging gateway delays them for at most 2 minutes. No trim waits while a disk is short of space. `Watch` has a new field, which release 0.3 ignores.
