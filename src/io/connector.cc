@@ -60,6 +60,11 @@ void Connector::start_next_attempt() {
     int error_number = 0;
     socklen_t size = sizeof(error_number);
     getsockopt(attempt->socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    // If nothing listens on a local ephemeral port, TCP can connect a socket to itself.
+    if (const int socket = attempt->socket.get();
+        error_number == 0 && get_local_endpoint(socket) == get_remote_endpoint(socket)) {
+      error_number = ECONNREFUSED;
+    }
     finish_attempt(attempt, error_number);
   };
   attempt->watcher.emplace(loop_.get_backend(), attempt->socket.get(), EPOLLOUT, handle_result,
