@@ -2,7 +2,7 @@
 
 1. Restart the data nodes, which raises the system log's epoch.
 2. Erase all log nodes, restart the data nodes of sites a and b, and run `cluster init`. Data-c1
-   stays paused meanwhile, with the earlier cluster's map (the trigger). The control restarts it too.
+   stays paused meanwhile, with the earlier map (the trigger). The control restarts it too.
 3. Write 100 keys, and resume data-c1.
 4. Expected: all log nodes still run 10 s later, and the keys read back.
 """

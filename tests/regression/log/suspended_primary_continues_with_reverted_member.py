@@ -22,6 +22,7 @@ def main():
         cluster.run_cluster("failover", "--shard", 0, "--to", "data-c1")
         cluster.write_keys("old", 10)
         cluster.wait_until_replicated()
+        time.sleep(3)  # A later journal record would reveal the revert to data-c1.
         image = MachineImage(cluster, "log-b1")
         time.sleep(1)
         stopped_names = () if IS_CONTROL else ("data-c1",)
