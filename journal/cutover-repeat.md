@@ -10,6 +10,6 @@
 
 **Rejected.** Comparing offsets fails, because PINGs advance them. Storing the offsets in the control entry would need a new format, and its 4 KiB would limit the number of source shards.
 
-**Tests.** `migration/repeated_cutover_skips_its_checks`, `test_repeated_cutover_ignores_pings`, `test_repeated_cutover_reports_a_later_write`.
+**Tests.** `migration/repeated_cutover_skips_its_checks`, `test_repeated_cutover_ignores_messages`, `test_repeated_cutover_reports_a_later_write`.
 
 **Cost.** One more round trip in the pause. A cutover that is killed in its last two round trips has no checkpoints left, so its repeat fails and advises `verify` and `detach`.

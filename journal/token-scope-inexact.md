@@ -39,3 +39,5 @@ The regression tests `repair_deletes_tokens_of_other_keys`, `repair_misjudges_sc
 
 Format 4 is written from cluster version 3 on, and has 4 more bytes for each key and for the tag. A request with a token
 decodes its effects once. `--match` reads the log after `--time`.
+
+**A regression of this fix.** CI found that a large command with a token aborted its primary. A fork renames its result from a temporary name in an arbitrary slot, which looked like a write to another slot, and the fork had no lock for that reference. A fork now ignores other slots. `test_token_that_is_resent_during_the_command_applies_it_once` and `SlotFaults` show it.

@@ -139,17 +139,17 @@ def test_interrupted_and_killed_cutovers_lose_nothing(cluster, standalone, start
 
 
 @pytest.mark.parametrize("crash_point", ["cutover_committed", "migration_slots_ended"])
-def test_repeated_cutover_ignores_pings(cluster, standalone, start_migration, crash_point):
+def test_repeated_cutover_ignores_messages(cluster, standalone, start_migration, crash_point):
     def read_offset():
         return standalone.execute("ROLE")[1]
 
-    execute_all(standalone, [("SET", "key", 1), ("CONFIG", "SET", "repl-ping-replica-period", 1)])
+    standalone.execute("SET", "key", 1)
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
     assert migration.start_cutover(crash_point=crash_point).wait(60) == -signal.SIGKILL
     final_offset = read_offset()
-    standalone.execute("CLIENT", "UNPAUSE")
-    wait_until(lambda: read_offset() > final_offset, "the source sends PING")
+    execute_all(standalone, [("CLIENT", "UNPAUSE"), ("PUBLISH", "channel", "message")])
+    assert read_offset() > final_offset
     migration.cut_over()
 
 

@@ -170,9 +170,11 @@ void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds dead
   TokenScope keys;
   std::map<Slot, TokenScope> keys_of_other_slots;
   visit_written_keys(transaction_.get_effects(), [&](std::string_view name) {
+    const Slot key_slot = get_key_slot(name);
+    // A fork writes only declared keys, but renames its results from temporary names in any slot.
+    if (key_slot != slot && transaction_.is_fork()) return;
     keys.add_key(name);
-    if (const Slot key_slot = get_key_slot(name); key_slot != slot)
-      keys_of_other_slots[key_slot].add_key(name);
+    if (key_slot != slot) keys_of_other_slots[key_slot].add_key(name);
   });
   if (keys.key_hashes.empty()) keys = compute_declared_scope(request_);
   const std::string scope = keys.encode(version);
