@@ -28,6 +28,9 @@ A script can also write keys of other slots, whose repair does not read the toke
 to the token, through which the repair invalidates it. `repair_keeps_token_of_another_slot` and
 `test_token_of_a_script_follows_its_key_in_another_slot` test that.
 
+The first version of that aborted the primary for a large command with a token, whose effects name a temporary key of any slot.
+The simulator found it. Such names are now left out: `test_token_of_a_large_result_names_only_its_destination`.
+
 ## Tests
 
 The regression tests `repair_deletes_tokens_of_other_keys`, `repair_misjudges_script_tokens` and

@@ -355,6 +355,18 @@ def test_restore_keeps_the_fences_of_an_earlier_one(cluster, archive):
         assert primary.execute("GET", "gold") == "live"
 
 
+def test_token_of_a_large_result_names_only_its_destination(cluster, archive):
+    union = ("IDEMPOTENT", "{p}a", "ZUNIONSTORE", "{p}:result", 1, "{p}:source")
+    with cluster.connect_to_primary() as primary:
+        fill_sorted_set(primary, "{p}:source", 300_000)
+        repair_time = record_time()
+        member_count = primary.execute(*union)
+        run_backup_once(cluster, archive)
+        output = repair_keys(archive, cluster, repair_time, "--key", "{p}:result").stdout
+        assert "Deleted 1 idempotency tokens, and invalidated 0" in output
+        assert primary.execute_pipeline([union, ("ZCARD", "{p}:result")]) == [member_count] * 2
+
+
 def test_tokens_of_release_0_3_are_deleted_only_if_their_match_is_certain(cluster, archive):
     """Each token is rewritten in format 3, with the 32-bit scope that plain TOKENSCAN returns."""
     payments = [make_payment(f"{{{tag}}}a", f"{{{tag}}}:gold") for tag in "pqr"]
