@@ -143,3 +143,147 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [scale-out.md](scale-out.md): The first runs on separate machines showed what limits scaling.
 - [separate-machines.md](separate-machines.md): Separate machines ran the full peak, sustained loads and faults.
 - [real-size.md](real-size.md): The whole 2 TB ran at the peak through snapshots, the loss of a site and its rebuild, and was audited after a cold start.
+
+## Reported bugs
+
+Each entry says who found the bug, its cause, the fix, its tests and its cost.
+
+- [absolute-deadline-extended.md](absolute-deadline-extended.md): An absolute deadline was extended after a suspension.
+- [acl-rule-disables-user-on-release-0.3.md](acl-rule-disables-user-on-release-0.3.md): A rule for TOKENSET disabled its user on release 0.3.
+- [added-node-hides-outdated-majority.md](added-node-hides-outdated-majority.md): An added node let cut-off nodes keep a deleted user.
+- [ambiguous-lexical-ranges.md](ambiguous-lexical-ranges.md): A migration removed other members than its source.
+- [archive-damage-unnoticed.md](archive-damage-unnoticed.md): Damage of an archive stayed unnoticed, or stayed recorded.
+- [archive-mixes-clusters.md](archive-mixes-clusters.md): An archive mixed the data of two clusters.
+- [backup-before-mount.md](backup-before-mount.md): A backup that started before its mount never recovered.
+- [backup-clock-votes-twice.md](backup-clock-votes-twice.md): One wrong clock decided the times of an archive.
+- [backup-compares-lsns-without-epochs.md](backup-compares-lsns-without-epochs.md): The backup compared LSNs without their epochs.
+- [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
+- [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
+- [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
+- [changed-client-port.md](changed-client-port.md): A changed client port did not listen.
+- [cjson-buffer-leak.md](cjson-buffer-leak.md): An interrupted cjson call leaked its buffer.
+- [compressed-snapshot-format.md](compressed-snapshot-format.md): Snapshots of 0.3.0 with compressed values did not load.
+- [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
+- [connection-state-within-transaction.md](connection-state-within-transaction.md): Bug: a transaction's commands ignored its AUTH and SUBSCRIBE.
+- [copy-caught-up-with-empty-member.md](copy-caught-up-with-empty-member.md): A starting copy served an empty state.
+- [corrupt-only-snapshot.md](corrupt-only-snapshot.md): A corrupt snapshot blocked the rebuild from three complete logs.
+- [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
+- [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
+- [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
+- [cutover-repeat.md](cutover-repeat.md): A repeated cutover skipped its checks.
+- [cutover-unlisted-nodes.md](cutover-unlisted-nodes.md): A cutover missed nodes of the source that could accept writes.
+- [data-node-of-earlier-cluster.md](data-node-of-earlier-cluster.md): A data node of an earlier cluster stopped every log node.
+- [deeply-nested-configuration.md](deeply-nested-configuration.md): A deeply nested TOML key crashed a node.
+- [deleted-journal.md](deleted-journal.md): A log node acknowledged writes into deleted files.
+- [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
+- [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
+- [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
+- [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
+- [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
+- [example-player-names.md](example-player-names.md): A player name without a hash tag stopped the example's pending work.
+- [example-season-end.md](example-season-end.md): The example's season end restored old ratings and reversed ties.
+- [expiry-of-client-authority.md](expiry-of-client-authority.md): Bug: the expiry of the clients' authority was not reported.
+- [expiry-of-long-names.md](expiry-of-long-names.md): Expiry of long names stopped every data node.
+- [export-overwrites-file.md](export-overwrites-file.md): An export overwrote a file that appeared meanwhile.
+- [exported-library-refused.md](exported-library-refused.md): Valkey refused an export because of a library.
+- [failed-move-kept-member-out.md](failed-move-kept-member-out.md): A promise for a failed move kept a member out for good.
+- [failover-cancels-rebalancing.md](failover-cancels-rebalancing.md): `failover` cancelled a rebalancing.
+- [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.
+- [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
+- [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
+- [flush-of-many-scripts.md](flush-of-many-scripts.md): SCRIPT FLUSH failed with many scripts.
+- [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
+- [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
+- [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
+- [forwarding-between-releases.md](forwarding-between-releases.md): Bug: a gateway and a primary of different releases could not communicate.
+- [freed-pages-refused-writes.md](freed-pages-refused-writes.md): Freed pages made writes fail.
+- [frozen-snapshot-upload.md](frozen-snapshot-upload.md): A frozen upload kept the next snapshot from fitting.
+- [full-member-forgot-commit.md](full-member-forgot-commit.md): A member on a full disk dropped reported commits.
+- [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
+- [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
+- [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
+- [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
+- [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
+- [keyless-script-on-replica.md](keyless-script-on-replica.md): Bug: a script without declared keys read stale keys on a replica.
+- [killed-import-leaves-keys.md](killed-import-leaves-keys.md): A killed import left temporary keys for good.
+- [large-slot-move-exceeds-memory.md](large-slot-move-exceeds-memory.md): The move of a large slot exceeded `max_memory`.
+- [large-write-cancelled-by-reset.md](large-write-cancelled-by-reset.md): Bug: a reset connection cancelled a large write on a site address.
+- [late-catalog-write.md](late-catalog-write.md): A late PUT reverted the catalog.
+- [late-import-requests.md](late-import-requests.md): A late request of a finished import overwrote newer writes.
+- [late-memory-pressure.md](late-memory-pressure.md): Expansions waited for a measurement to raise the memory pressure.
+- [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
+- [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.
+- [migration-abort-status.md](migration-abort-status.md): The import exited with 0 after an abort.
+- [migration-failed-reload.md](migration-failed-reload.md): A failed reload deleted a complete copy.
+- [migration-incomplete-slots.md](migration-incomplete-slots.md): A copy with missing keys looked complete.
+- [migration-source-failover.md](migration-source-failover.md): FAILOVER on the source selected the import.
+- [migration-source-history.md](migration-source-history.md): The import misjudged a restarted or reshaped source.
+- [migration-split-transactions.md](migration-split-transactions.md): KeelKV showed half of a transaction of the source.
+- [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
+- [paused-read-counts-moved-keys.md](paused-read-counts-moved-keys.md): DBSIZE counted moved keys twice.
+- [pipeline-waits-for-backlog.md](pipeline-waits-for-backlog.md): Bug: each write of a pipeline waited for the backlog in turn.
+- [pops-for-closed-clients.md](pops-for-closed-clients.md): Bug: a blocking pop took an element for a client that had left.
+- [proxied-requests-reach-previous-release.md](proxied-requests-reach-previous-release.md): Proxied control requests could reach release 0.3.
+- [publish-after-failed-write.md](publish-after-failed-write.md): Bug: a message was delivered although the write before it had failed.
+- [publish-fan-out.md](publish-fan-out.md): Bug: one message to many subscribers exceeded the memory limit.
+- [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
+- [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
+- [redirection-loop-on-reused-port.md](redirection-loop-on-reused-port.md): Bug: a site client was redirected to its own connection without end.
+- [redis-py-forgets-seeds.md](redis-py-forgets-seeds.md): redis-py does not leave a site whose only data node is down (open).
+- [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md): The documented at-most-once settings did not cover redis-py's pipelines.
+- [refilled-shard-keeps-old-code.md](refilled-shard-keeps-old-code.md): A refilled shard ran a deleted function.
+- [reload-during-start.md](reload-during-start.md): Bug: SIGHUP ended a starting node.
+- [reload-of-foreign-client-certificate.md](reload-of-foreign-client-certificate.md): Bug: a reload accepted another host's certificate for clients.
+- [reload-prompts-for-passphrase.md](reload-prompts-for-passphrase.md): Bug: the reload of an encrypted key hung a node.
+- [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
+- [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
+- [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
+- [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
+- [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
+- [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
+- [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
+- [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).
+- [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
+- [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.
+- [scan-on-reused-port.md](scan-on-reused-port.md): Bug: a SCAN continued on another shard.
+- [script-caches-exceed-memory.md](script-caches-exceed-memory.md): Bug: compiled scripts on replicas made writes fail.
+- [script-message-overtakes-write.md](script-message-overtakes-write.md): Bug: a script's message overtook an earlier write of its connection.
+- [self-connection.md](self-connection.md): A connection to a stopped node reached itself.
+- [shard-channel-redirection-loop.md](shard-channel-redirection-loop.md): Bug: gateways redirect a shard channel to each other (open).
+- [single-data-site.md](single-data-site.md): `init` crashed with data nodes in one site.
+- [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
+- [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
+- [stale-restart-proof.md](stale-restart-proof.md): A log node voted with an earlier directory.
+- [stalled-member-postponed-snapshots.md](stalled-member-postponed-snapshots.md): A stalled log disk postponed snapshots.
+- [stock-client-resends.md](stock-client-resends.md): Stock clients with default settings can apply a write twice (open).
+- [stream-added-count-overflow.md](stream-added-count-overflow.md): A stream's count of added entries overflowed and stopped restores.
+- [strings-above-4-gib.md](strings-above-4-gib.md): A string above 4 GiB made its shard unrecoverable.
+- [superseded-cluster-command.md](superseded-cluster-command.md): A superseded command waited without end.
+- [suspended-hypervisor.md](suspended-hypervisor.md): Guests of one hypervisor confirmed a stale read.
+- [thread-limit.md](thread-limit.md): A limit on tasks aborted nodes.
+- [tls-buffers-of-idle-connections.md](tls-buffers-of-idle-connections.md): Bug: idle TLS connections kept their largest buffers.
+- [tls-close-notify-ignored.md](tls-close-notify-ignored.md): Bug: a node ignored TLS close_notify.
+- [tls-encrypts-whole-replies.md](tls-encrypts-whole-replies.md): Bug: a large TLS reply was encrypted at once.
+- [token-of-refused-block.md](token-of-refused-block.md): The token of a block stored a script's refusal.
+- [token-replay-by-another-user.md](token-replay-by-another-user.md): A token gave a script's reply to another user.
+- [token-scope-inexact.md](token-scope-inexact.md): A repair misjudged which keys a token had written.
+- [tools-keep-old-addresses.md](tools-keep-old-addresses.md): The backup and the restore depended on nodes that had gone.
+- [tools-trust-stale-topology.md](tools-trust-stale-topology.md): Tools trusted one node's topology.
+- [tracking-of-undeclared-keys.md](tracking-of-undeclared-keys.md): Bug: a cache was not told about keys that a script had not declared.
+- [trim-during-route-failure.md](trim-during-route-failure.md): Bug: a trim during a route failure failed the writes of site clients.
+- [trim-hold-lost-at-restart.md](trim-hold-lost-at-restart.md): A restart dropped the trim hold.
+- [two-clocks-far-apart.md](two-clocks-far-apart.md): One clock that was ahead extended lifetimes.
+- [unblock-lost-in-failover.md](unblock-lost-in-failover.md): Bug: CLIENT UNBLOCK was lost in a failover.
+- [unconfirmed-snapshot.md](unconfirmed-snapshot.md): A replica's unconfirmed snapshot could replace the log.
+- [uncounted-element-bytes.md](uncounted-element-bytes.md): Changes of large elements and long key names were not counted as work.
+- [uncounted-pattern-matching.md](uncounted-pattern-matching.md): HSCAN MATCH stalled its worker.
+- [uncreated-shard-on-lost-node.md](uncreated-shard-on-lost-node.md): A log node that failed during `reshard` blocked it for good.
+- [unobserved-restart.md](unobserved-restart.md): A reverted member elected a log without acknowledged writes.
+- [unreadable-sector.md](unreadable-sector.md): One unreadable sector stopped a log node at each start.
+- [unreported-blocked-removal.md](unreported-blocked-removal.md): `status` missed a removal without room.
+- [unreported-missing-copy.md](unreported-missing-copy.md): `status` missed a copy that did not run.
+- [users-with-many-patterns.md](users-with-many-patterns.md): Users with many key patterns made ACL changes time out.
+- [wait-counts-deposed-primary.md](wait-counts-deposed-primary.md): WAIT counted a deposed primary.
+- [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.
+- [writes-on-full-log-disks.md](writes-on-full-log-disks.md): Writes on full log disks took the space that recovery needs.
+- [xread-resend-skips-entries.md](xread-resend-skips-entries.md): Bug: a resent XREAD with `$` skipped entries.

@@ -52,3 +52,13 @@ def test_relative_links_name_existing_files_and_headings():
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken_links.append(f"{page.relative_to(REPOSITORY_ROOT)}: {link}")
     assert not broken_links, "\n".join(broken_links)
+
+
+def test_known_issues_name_exactly_the_expected_failures():
+    open_names = {
+        f"{path.parent.name}/{path.stem}"
+        for path in REPOSITORY_ROOT.glob("tests/regression/*/*.py")
+        if "\nKNOWN_ISSUE = " in path.read_text()
+    }
+    section = read_file("README.md").partition("## Known issues")[2].partition("\n## ")[0]
+    assert set(re.findall(r"`([a-z]+/[a-z0-9_]+)`", section)) == open_names
