@@ -8,9 +8,10 @@ Found by an independent model tester of documented caveats.
 
 **Fix.** Each addition or removal of a data node keeps the previous set in the map (`control/data_node_sets.cc`). A change is acknowledged only if the missing nodes, with those removed since, are a majority in none of them.
 The controller erases a set once the nodes that may lack the current map are no majority of it, or have all been removed.
+The first fix compared only names. A second model tester replaced a cut-off node under its own name, so a node with a new address now counts as removed.
 
-**Cost.** Changes of users and settings get `UNCERTAIN` until those nodes return or are removed. One setting in the map, which release 0.3 preserves.
+**Cost.** Changes of users and settings get `UNCERTAIN` until those nodes return or are removed, even if most of the present nodes run. Settings are included because cut-off nodes would answer `CONFIG GET` with outdated values. One setting in the map, which release 0.3 preserves.
 
 **What remains.** Removed nodes that the operator leaves running, and that are a majority of their map, keep their users. Otherwise two destroyed nodes would block such changes for good.
 
-**Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/documented/added_node_lets_cut_off_nodes_keep_deleted_user.py`.
+**Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/documented/added_node_lets_cut_off_nodes_keep_deleted_user.py` with `changed_address_lets_cut_off_node_keep_deleted_user.py`.

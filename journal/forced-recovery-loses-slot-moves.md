@@ -15,10 +15,11 @@ Ownership is in each shard's log, and the controller compared it with the map on
 
 - **A shard does not serve a slot that a more recent map gives away.** The map is more recent if its `next_move_id` exceeds the shard's last
   move and the slot is not moving. The check is in `Router`, so it holds from the first request after the election.
-  A test that rolled back both the map and the source showed that this was not enough, so the topology also takes the slots of a reachable shard with a later move.
+  That was not enough if both the map and the source were rolled back: a second model tester lost writes that the source had acknowledged before the repair. So the topology also takes the slots of a reachable shard with a later move.
 - **The controller reconciles** (`planning/slot_repair.cc`), once every shard has a primary and the map has not changed for 2 s. The map first follows
   the shards, because it can be the side that was rolled back, and moves that cannot end are erased. `CorrectSlots` then drops a slot that another
   primary owns, or grants one that every primary denies. A primary ignores it if it has finished another move since its report.
+- A shard whose slots differ from the map's takes part in no move. At first it did, and a move back to it made it serve the slots that it had yet to drop.
 - No move starts while a shard knows a move ID that the map would use again, and no shard is deleted while its primary owns slots.
 - If the map has lost a whole shard, its slots get no new owner, its ID is not reused, and `status` names its log.
 
@@ -30,5 +31,5 @@ One lookup in the topology for each request with a key. `CorrectSlots` needs clu
 
 ## Tests
 
-`LostSlotMoves` in `tests/unit/control/planner_test.cc`, and in `tests/regression/log`: `forced_recovery_of_move_source_gives_slots_two_owners`
+`LostSlotMoves` in `tests/unit/control/planner_test.cc`, and in `tests/regression/log`: `slot_repair_deletes_writes_after_recovery`, `forced_recovery_of_move_source_gives_slots_two_owners`
 and `forced_recovery_of_move_target_leaves_slots_unserved`.

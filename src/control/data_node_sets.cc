@@ -9,13 +9,19 @@ namespace {
 
 constexpr std::string_view kEarlierSetsKey = "earlier-data-nodes";
 
-// Maps the name of each data node to its site.
-using DataNodeSet = std::map<std::string, std::string>;
+struct DataNodeLocation {
+  std::string site;
+  std::string host;
+  std::uint16_t peer_port = 0;
+};
+
+// The key is the node's name.
+using DataNodeSet = std::map<std::string, DataNodeLocation>;
 
 DataNodeSet make_current_set(const ClusterMap& map) {
   DataNodeSet nodes;
   for (const auto& [name, node] : map.nodes) {
-    if (node.role == config::NodeRole::kData) nodes.emplace(name, node.site);
+    if (node.role == config::NodeRole::kData) nodes[name] = {node.site, node.host, node.peer_port};
   }
   return nodes;
 }
@@ -34,10 +40,10 @@ void write_earlier_sets(MapEditor& editor, const std::vector<DataNodeSet>& sets)
 bool is_majority(const DataNodeSet& nodes, const NodeNames& names) {
   std::size_t count = 0;
   std::set<std::string_view> sites;
-  for (const auto& [name, site] : nodes) {
+  for (const auto& [name, location] : nodes) {
     if (!names.contains(name)) continue;
     ++count;
-    sites.insert(site);
+    sites.insert(location.site);
   }
   return 2 * count > nodes.size() && sites.size() >= log::kQuorumSize;
 }
@@ -46,9 +52,14 @@ bool is_majority(const DataNodeSet& nodes, const NodeNames& names) {
 bool has_outdated_majority(const ClusterMap& map, const DataNodeSet& nodes,
                            NodeNames outdated_nodes) {
   bool has_outdated_member = false;
-  for (const auto& [name, site] : nodes) {
-    has_outdated_member |= outdated_nodes.contains(name);
-    if (map.find_node(name) == nullptr) outdated_nodes.insert(name);
+  for (const auto& [name, location] : nodes) {
+    // A node with another address is another process, which does not answer for the earlier one.
+    const NodeRecord* const node = map.find_node(name);
+    if (node == nullptr || node->host != location.host || node->peer_port != location.peer_port) {
+      outdated_nodes.insert(name);
+    } else {
+      has_outdated_member |= outdated_nodes.contains(name);
+    }
   }
   return has_outdated_member && is_majority(nodes, outdated_nodes);
 }
@@ -57,7 +68,7 @@ bool has_outdated_majority(const ClusterMap& map, const DataNodeSet& nodes,
 
 NodeNames list_data_nodes(const ClusterMap& map) {
   NodeNames names;
-  for (const auto& [name, site] : make_current_set(map)) names.insert(name);
+  for (const auto& [name, location] : make_current_set(map)) names.insert(name);
   return names;
 }
 

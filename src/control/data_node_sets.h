@@ -21,7 +21,7 @@ bool is_data_node_majority(const ClusterMap& map, const NodeNames& names);
 // `map` or in an earlier map that they may have.
 bool may_confirm_outdated_map(const ClusterMap& map, const NodeNames& outdated_nodes);
 
-// Call this before a data node is added or erased.
+// Call this before a data node is added, changed or erased.
 void keep_data_node_set(MapEditor& editor);
 // Erases the earlier sets in which the nodes that may lack the current map are no majority.
 void plan_data_node_set_cleanup(MapEditor& editor, const ClusterView& view);

@@ -150,9 +150,11 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
         if (missing_nodes->empty() || !changes_users) return callback(result);
         return waiter_.wait_until([] { return false; }, lease_end, [=](bool) { callback(result); });
       }
-      callback(make_error(ErrorCode::kTimeout,
-                          "the change is committed, but most data nodes have not applied it: {}",
-                          fmt::join(*missing_nodes, ", ")));
+      callback(
+          make_error(ErrorCode::kTimeout,
+                     "the change is committed, but most data nodes have not applied it: {}. Nodes "
+                     "that were replaced meanwhile count too; start or remove the named ones",
+                     fmt::join(*missing_nodes, ", ")));
     };
     host_.send_request(node, PublishMap{result.lsn}, kPropagationTimeout, record_answer);
   }

@@ -116,8 +116,10 @@ void apply_unrecorded_moves(const ClusterMap& map, const ClusterView& view, Topo
     }
   }
   for (const auto& [move_id, shard] : shards_by_move) {
-    assign_slots(shard.second->owned_slots, shard.first, topology);
-    topology.moving_slots &= ~make_slot_set(shard.second->owned_slots);
+    SlotSet slots = make_slot_set(shard.second->owned_slots);
+    if (map.slot_moves.contains(move_id)) slots &= make_slot_set(map.slot_moves.at(move_id).slots);
+    assign_slots(make_slot_ranges(slots), shard.first, topology);
+    topology.moving_slots &= ~slots;
   }
 }
 

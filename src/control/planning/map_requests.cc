@@ -82,8 +82,7 @@ Status apply_request(MapEditor& editor, const ClusterView&, const AddNode& reque
                         node.host, node.peer_port);
     }
   }
-  if (node.role == NodeRole::kData && map.find_node(node.name) == nullptr)
-    keep_data_node_set(editor);
+  if (node.role == NodeRole::kData) keep_data_node_set(editor);
   editor.apply_change(node);
   editor.set_rebalancing(true);
   return {};

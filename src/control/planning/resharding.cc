@@ -89,7 +89,10 @@ class MoveSelection {
     const std::set<ShardId> moving_shards = list_moving_shards(map);
     std::vector<Imbalance> targets;
     for (const auto& [id, surplus] : compute_surpluses(map)) {
-      if (surplus == 0 || moving_shards.contains(id) || !view.find_primary(id)) continue;
+      if (surplus == 0 || moving_shards.contains(id)) continue;
+      // A move would make a shard serve the slots that it still owns after a forced recovery.
+      const std::optional<LocatedCopy> primary = view.find_primary(id);
+      if (!primary || primary->status->owned_slots != map.shards.at(id).slots) continue;
       (surplus > 0 ? sources_ : targets).push_back({id, std::abs(surplus)});
     }
     for (const auto& [id, move] : map.slot_moves) reserve_nodes(move.target);

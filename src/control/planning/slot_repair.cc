@@ -61,6 +61,8 @@ std::map<ShardId, SlotSet> assign_slots(const ClusterMap& map, const Primaries& 
     if (move_id >= map.cluster.next_move_id) assign(id, get_owned_slots(id));
   }
   for (const auto& [id, move] : map.slot_moves) {
+    if (!primaries.contains(move.target) || primaries.at(move.target).status->finished_move_id < id)
+      continue;
     assign(move.target, get_owned_slots(move.target) & make_slot_set(move.slots));
   }
   for (const auto& [id, shard] : map.shards)
