@@ -12,3 +12,5 @@ With all of the available memory, other writes still got `OOM` for a moment, bec
 **Test.** `tests/regression/guards/writes_during_slow_snapshot_exceed_memory_limit.py`.
 
 **Cost.** On a nearly full node, a snapshot fails while writes touch keys faster than the log nodes store them.
+
+The buffers of the 16 partitions and of the upload are outside the budget too, and took a full node of 128 MiB to 138 MiB. Below a `max_memory` of 1 GiB, sections are now smaller in proportion, which gave 131 MiB.

@@ -23,6 +23,13 @@ constexpr Duration kMaxDigestDelay = 60s;
 // A step of the scan then takes about one quantum of the background scheduler.
 constexpr std::size_t kStepCostBytes = 24 * kKiB;
 
+// Each partition buffers a section outside the memory budget, as does each stage of the upload.
+std::size_t select_section_bytes(std::uint64_t max_memory_bytes) {
+  constexpr std::uint64_t kNodeBytesPerSectionByte = 4096;
+  return std::clamp<std::uint64_t>(max_memory_bytes / kNodeBytesPerSectionByte, 32 * kKiB,
+                                   store::SnapshotOptions().section_bytes);
+}
+
 log::Position select_cut(log::LogSession& session) {
   return session.is_leader() ? session.seal_entry() : session.get_commit_position();
 }
@@ -49,9 +56,11 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
       budget_(budget),
       queue_memory_(budget, MemoryUse::kRead),
-      writer_(shard.get_database(), {.partition_count = shard::kSnapshotPartitionCount,
-                                     .step_cost_bytes = kStepCostBytes,
-                                     .cluster_version = shard.get_cluster_version()}),
+      writer_(shard.get_database(),
+              {.partition_count = shard::kSnapshotPartitionCount,
+               .section_bytes = select_section_bytes(options.max_memory_bytes),
+               .step_cost_bytes = kStepCostBytes,
+               .cluster_version = shard.get_cluster_version()}),
       uploader_(std::move(options)),
       step_job_(loop.get_background_scheduler(), [this] { resume(); }),
       poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {
