@@ -37,4 +37,4 @@ which release 0.3 ignores; while a copy does not report them, LSNs alone are com
 
 `UnsavedReplica` in `tests/unit/control/status_test.cc`, and in `tests/regression/log`: `forced_recovery_prefers_uncommitted_tail_to_replica`,
 `forced_recovery_continues_after_failed_replica_save`, `forced_recovery_with_empty_members_erases_replicas`, `forced_recovery_rolls_back_cluster_map`
-and `forced_recovery_forgets_added_shard`. `tests/regression/topology/forced_recovery_during_upgrade.py` mixes two releases. The simulator has no administrative commands, and its elections are unchanged.
+and `forced_recovery_forgets_added_shard`. `tests/regression/topology/forced_recovery_during_upgrade.py` mixes two releases, and `log/forced_recovery_switches_to_outdated_node.py` has nodes with an older map. The simulator has no administrative commands, and its elections are unchanged.

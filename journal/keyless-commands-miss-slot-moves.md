@@ -22,7 +22,9 @@ The error is `ERR`, because go-redis would resend a `CLUSTERDOWN` to the same no
 
 ## Cost
 
-One error on each older connection after a move, also where the client had a current topology from another connection.
+One error on each older connection after a move, also where the client had a current topology from another connection. A second model tester showed that redis-py, which stops
+at the first error, therefore fails once for each shard unless it reconnects: `tests/regression/topology/stock_flushall_fails_once_per_shard.py`, an expected failure.
+Letting only one shard refuse would cover an old topology, but not a slow client that has passed that shard before the move, so it was rejected.
 
 ## What remains
 

@@ -26,8 +26,8 @@ std::size_t get_max_argument_count(const CommandSpec& session_command) {
 }
 
 constexpr std::string_view kMissedMoveError =
-    "ERR slots have moved since this connection last saw the shard; nothing was executed. Fetch "
-    "the topology, and flush or read every shard again";
+    "ERR slots have moved since this connection last saw the shard; nothing was executed here. "
+    "Reconnect to the cluster, and flush or read every shard again";
 
 // Returns the last move that changed the slots of the port's shard, or nothing while it is unknown.
 std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port) {

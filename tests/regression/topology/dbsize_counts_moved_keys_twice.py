@@ -5,7 +5,7 @@
 2. Every 0.3 to 0.6 s, fetch the topology and send DBSIZE to each primary, one after another, in
    random order.
 3. If the last one was sent within 100 ms and none failed, the sum must be 4,000. This repeats for
-   up to 50 s.
+   up to 150 s.
 """
 
 import itertools
@@ -39,7 +39,7 @@ def main():
         resharder = threading.Thread(target=reshard_repeatedly, daemon=True)
         if not IS_CONTROL:
             resharder.start()
-        deadline, round_count = time.monotonic() + (15 if IS_CONTROL else 50), 0
+        deadline, round_count = time.monotonic() + (15 if IS_CONTROL else 150), 0
         try:
             while time.monotonic() < deadline:
                 time.sleep(random.uniform(0.3, 0.6))
