@@ -199,6 +199,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [freed-pages-refused-writes.md](freed-pages-refused-writes.md): Freed pages made writes fail.
 - [frozen-snapshot-upload.md](frozen-snapshot-upload.md): A frozen upload kept the next snapshot from fitting.
 - [full-member-forgot-commit.md](full-member-forgot-commit.md): A member on a full disk dropped reported commits.
+- [glide-default-timeout.md](glide-default-timeout.md): GLIDE's default timeout expires in some failovers (open).
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
@@ -220,6 +221,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [migration-source-history.md](migration-source-history.md): The import misjudged a restarted or reshaped source.
 - [migration-split-transactions.md](migration-split-transactions.md): KeelKV showed half of a transaction of the source.
 - [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
+- [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.
 - [paused-read-counts-moved-keys.md](paused-read-counts-moved-keys.md): DBSIZE counted moved keys twice.
 - [pipeline-waits-for-backlog.md](pipeline-waits-for-backlog.md): Bug: each write of a pipeline waited for the backlog in turn.
 - [pops-for-closed-clients.md](pops-for-closed-clients.md): Bug: a blocking pop took an element for a client that had left.

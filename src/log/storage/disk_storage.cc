@@ -74,16 +74,14 @@ void DiskStorage::replace_incarnation(std::uint64_t entropy) {
 }
 
 Status DiskStorage::bind_to_cluster(const std::string& cluster_id) {
-  if (logs_.empty() && get_quarantined_logs().empty()) {
-    state_->set_cluster_id(cluster_id);
-  } else if (are_different_clusters(get_cluster_id(), cluster_id)) {
+  const bool is_empty = logs_.empty() && get_quarantined_logs().empty();
+  if (!is_empty && are_different_clusters(get_cluster_id(), cluster_id)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "it holds the logs of the cluster with ID {}, but the data nodes belong to "
                       "the cluster with ID {}",
                       get_cluster_id(), cluster_id);
-  } else if (!cluster_id.empty()) {
-    state_->set_cluster_id(cluster_id);
   }
+  if (is_empty || !cluster_id.empty()) state_->set_cluster_id(cluster_id);
   return {};
 }
 

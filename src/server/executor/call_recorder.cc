@@ -2,15 +2,30 @@
 
 #include <absl/strings/escaping.h>
 
+#include "commands/argument_parsing.h"
+#include "commands/command_table.h"
+
 namespace keelkv::server {
 namespace {
 
 constexpr std::size_t kMaxLatencySampleCount = 160;
 constexpr std::size_t kMaxMonitoredBytes = 64 * kKiB;
 
+// IDEMPOTENT accepts only data commands, but a refused one, such as AUTH, is recorded too.
+bool wraps_other_command(commands::Arguments arguments) {
+  static const commands::CommandTable data_commands;
+  if (arguments.size() <= 2) return false;
+  std::size_t index = commands::is_keyword(arguments[2], "ex") ? 4 : 2;
+  if (commands::is_keyword(arguments[2], "nostore")) index = 3;
+  return index < arguments.size() &&
+         data_commands.resolve_command(arguments.subspan(index)) == nullptr;
+}
+
 // The arguments of a command flagged kSkipSlowLog can hold a password.
 commands::Arguments hide_secrets(const commands::CommandSpec& spec, commands::Arguments arguments) {
-  return spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments;
+  const bool may_have_password = spec.has_flag(commands::kSkipSlowLog) ||
+                                 (spec.name == "idempotent" && wraps_other_command(arguments));
+  return may_have_password ? arguments.first(1) : arguments;
 }
 
 }  // namespace

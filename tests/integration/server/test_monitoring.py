@@ -35,6 +35,13 @@ def test_slow_log_keeps_arguments_but_no_password(client, tag):
     assert [entry[3] for entry in entries] == [["AUTH"], ["SET", tag, "value"]]
 
 
+def test_slow_log_hides_a_password_behind_a_token(client, tag):
+    client.execute("CONFIG", "SET", "slowlog-log-slower-than", 0)
+    write = ["IDEMPOTENT", f"{tag}token", "EX", "60", "SET", tag, "value"]
+    client.execute_pipeline([write, ("IDEMPOTENT", tag, "AUTH", "default", "secret")])
+    assert [entry[3] for entry in client.execute("SLOWLOG", "GET", 2)] == [["IDEMPOTENT"], write]
+
+
 def test_hottest_key_is_listed_first(client, tag):
     commands = [("GET", f"{tag}{'hot' if index % 2 else index}") for index in range(20_000)]
     client.execute_pipeline(commands)

@@ -14,6 +14,8 @@ from regression.scenario import IS_CONTROL, Cluster, run_main
 from regression.clients.stock_clients import CounterClient
 
 
+KNOWN_ISSUE = "glide times out when other site pauses"
+IS_RACE_DEPENDENT = True
 PAUSE_COUNT = 8
 
 
