@@ -26,7 +26,7 @@ OUTER_HOST, INNER_HOST, INNER_CLIENT_HOST = "10.9.0.1", "10.9.0.2", "10.9.1.2"
 
 
 def get_client_port(node_name):
-    return 7000 + 200 * NODE_NAMES.index(node_name)
+    return 7000 + 200 * [*NODE_NAMES, "data-a2"].index(node_name)
 
 
 def write_configuration(path, node_names):
