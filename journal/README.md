@@ -140,6 +140,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [command-speed.md](command-speed.md): The CPU time of each command family is compared with Valkey's.
 - [figures-0.1.md](figures-0.1.md): This is the performance page of commit 9d4fcc2, which is kept for comparison.
 - [figures-0.3.md](figures-0.3.md): Version 0.3 ran alternately with three earlier versions and Valkey; writes gained, and `GET` costs more CPU time.
+- [cost-of-fixes.md](cost-of-fixes.md): The fixes since 0.3.0 cost no measurable latency or CPU time at the peak, and reads without `machine` take a quorum round.
 - [scale-out.md](scale-out.md): The first runs on separate machines showed what limits scaling.
 - [separate-machines.md](separate-machines.md): Separate machines ran the full peak, sustained loads and faults.
 - [real-size.md](real-size.md): The whole 2 TB ran at the peak through snapshots, the loss of a site and its rebuild, and was audited after a cold start.

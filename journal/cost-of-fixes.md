@@ -1,0 +1,44 @@
+# The fixes since 0.3.0 cost no measurable latency at the peak
+
+Each bug's entry has its own cost, which is mostly availability after several faults. This entry measures all fixes together.
+
+## Method
+
+Release 0.3.0 (b709372) and cf2383e alternated, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
+
+```sh
+export PYTHONPATH=tests:bench
+python3 bench/variants.py --seconds 10 peak:peak,bench.players=200000 \
+    quorum:peak,bench.players=200000,log.read_mode=quorum
+python3 bench/variants.py --seconds 3 silence:peak,bench.players=100000,fault=silence
+```
+
+A cluster without `machine` now [confirms reads with a quorum](suspended-hypervisor.md). `keelkv local` always sets `machine`, so
+`read_mode = "quorum"` stands for that case.
+
+## Results
+
+Every run is listed, in its order.
+
+| Measure | 0.3.0 | With the fixes |
+|---|---|---|
+| Write p99 (ms) | 25.7, 8.5, 4.4 | 4.3, 4.5, 5.2 |
+| Read p99 (ms) | 25.2, 8.4, 4.1 | 4.0, 4.2, 4.7 |
+| Read p50 (ms) | 5.2, 2.5, 2.4 | 2.3, 2.3, 2.5 |
+| Server cores | 12.8, 14.7, 14.6 | 14.6, 14.5, 14.7 |
+| Steal (cores) | 3.5, 0.0, 0.0 | 0.0, 0.0, 0.1 |
+| Quorum reads: read p50 (ms) | 3.5, 3.1, 3.0 | 3.0, 3.1, 3.4 |
+| Quorum reads: read p99 (ms) | 222.3, 5.2, 4.7 | 24.4, 4.9, 7.0 |
+| Quorum reads: steal (cores) | 0.3, 0.0, 0.0 | 0.0, 0.0, 0.4 |
+| Write outage after a site goes silent (ms) | 167, 148, 155 | 148, 147, 146 |
+
+The better tail of the new code is noise: the first run of 0.3.0 had heavy steal, and both versions had a slow run without any.
+The best runs agree within 0.2 ms. Without `machine`, the median read of this pipelined load takes 3.1 ms instead of 2.3 ms.
+
+Two smaller loads on six shards agree. The figures are medians of three runs, with their range.
+
+| `keelkv bench --duration 8` | Measure | 0.3.0 | With the fixes |
+|---|---|---|---|
+| `--rate 50000` on a site address | Write p99 (ms) | 3.34 (3.31-3.38) | 3.15 (3.08-3.21) |
+| | Read p99 (ms) | 2.62 (2.62-2.69) | 2.52 (2.49-2.56) |
+| `--threads 6 --connections 192 --pipeline 32` | Thousands of writes per second | 239 (238-251) | 247 (237-260) |
