@@ -285,6 +285,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [unreadable-sector.md](unreadable-sector.md): One unreadable sector stopped a log node at each start.
 - [unreported-blocked-removal.md](unreported-blocked-removal.md): `status` missed a removal without room.
 - [unreported-missing-copy.md](unreported-missing-copy.md): `status` missed a copy that did not run.
+- [unreported-xread.md](unreported-xread.md): Bug: an XREAD with `$` that had not blocked yet skipped the entries of a failover.
 - [users-with-many-patterns.md](users-with-many-patterns.md): Users with many key patterns made ACL changes time out.
 - [wait-counts-deposed-primary.md](wait-counts-deposed-primary.md): WAIT counted a deposed primary.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.

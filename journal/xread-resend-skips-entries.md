@@ -8,8 +8,7 @@
 
 **Fix.** `kBlocked` carries the resolved command, which replaces the request in the gateway's buffer. Release 0.3 ignores that payload.
 
-A request that no primary has reported as blocked is still resolved by the next one. It then starts later, like a request that waits for an election on a direct address.
-Resolving it on the gateway's copy was rejected, because a copy that lags would return entries from before the request.
+A request that no primary has reported as blocked needed [another fix](unreported-xread.md).
 
 **Tests.** `tests/regression/clients/xread_dollar_resend_skips_entries.py` and `test_forwarding.py::test_resent_stream_reads_keep_their_positions`.
 

@@ -59,7 +59,9 @@ void Gateway::remove_client(SessionIndex index, SequenceNumber next_sequence) {
   // The primary's last item about the session may name `next_sequence`.
   sessions_[index] = {.next_sequence = next_sequence + 1};
   free_indexes_.push_back(index);
-  if (!has_clients()) waiting_since_.reset();
+  if (has_clients()) return;
+  waiting_since_.reset();
+  is_interrupted_ = false;
 }
 
 bool Gateway::has_unanswered_request() const {
@@ -103,6 +105,7 @@ void Gateway::open_stream() {
   shard::Shard* const shard = port_.find_shard();
   if (shard == nullptr) return;
   primary_node_ = get_probable_primary(*shard, port_.get_context().node_name);
+  is_interrupted_ |= shard->get_primary_node().empty();
   if (primary_node_.empty()) return;
   link_ = port_.find_link(primary_node_);
   if (link_ == nullptr) return;
@@ -112,6 +115,7 @@ void Gateway::open_stream() {
   bytes_until_probe_ = get_probe_interval_bytes();
   probed_bytes_ = 0;
   state_ = State::kOpening;
+  ++open_count_;
   shard->get_log_session().set_needs_acknowledgements(context.offers_early_replies &&
                                                       primary_node_ != context.node_name);
 }
@@ -119,9 +123,11 @@ void Gateway::open_stream() {
 void Gateway::try_activate_stream() {
   if (state_ != State::kFenced) return;
   const shard::Shard& shard = *port_.find_shard();
-  bool has_unknown_outcome = false;
-  visit_clients([&](GatewayClient& client) { has_unknown_outcome |= client.has_sent_request(); });
-  if (has_unknown_outcome && shard.get_committed_state_lsn() < opened_fence_lsn_ &&
+  bool needs_fence = false;
+  visit_clients([&](GatewayClient& client) {
+    needs_fence |= client.has_sent_request() || client.has_interrupted_read();
+  });
+  if (needs_fence && shard.get_committed_state_lsn() < opened_fence_lsn_ &&
       !reach_injection_point("bug_resend_before_fence")) {
     return;
   }
@@ -129,12 +135,18 @@ void Gateway::try_activate_stream() {
   active_fence_lsn_ = durable_lsn_ = commit_lsn_ = opened_fence_lsn_;
   waiting_since_.reset();
   ++statistics_.stream_count;
+  // Such a read is sent first, so that it sees the entries whose XADD has waited here too.
+  visit_clients([](GatewayClient& client) {
+    if (client.has_unresolved_read()) client.wake();
+  });
   visit_clients(&GatewayClient::handle_stream_start);
+  is_interrupted_ = false;
 }
 
 void Gateway::end_stream() {
   if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(stream_number_);
   state_ = State::kClosed;
+  is_interrupted_ = has_clients();
   offer_ = {};
   port_.find_shard()->get_log_session().set_needs_acknowledgements(false);
   wake_room_waiters();

@@ -67,6 +67,10 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   bool is_active() const { return state_ == State::kActive; }
   // Returns whether the stream's primary understands the items of ClusterVersion::k3.
   bool has_version_3_primary() const { return has_version_3_primary_; }
+  // Returns whether the clients wait for a stream because of a failure or a change of primary.
+  bool is_interrupted() const { return is_interrupted_; }
+  // Counts the requests to open a stream.
+  std::uint64_t get_open_count() const { return open_count_; }
   // Returns whether a new request may wait for an active stream, and starts the timeout if so.
   bool try_wait_for_stream();
   // These two require is_active(). After has_space() has returned false, the client is woken.
@@ -137,6 +141,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   PortExecutor& port_;
   State state_ = State::kClosed;
   bool has_version_3_primary_ = false;
+  bool is_interrupted_ = false;
+  std::uint64_t open_count_ = 0;
   Link* link_ = nullptr;
   StreamNumber stream_number_ = 0;
   std::size_t max_request_count_ = kMaxForwardedRequestCount;

@@ -99,6 +99,11 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
   if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
     request->may_block = true;
     request->slot = *slot;
+    if (UnresolvedRead::has_unresolved_id(spec, arguments)) {
+      unresolved_reads_.try_emplace(get_next_sequence() - 1, spec, arguments,
+                                    client_.get_port_executor().find_shard(),
+                                    gateway_.get_open_count());
+    }
   }
   request_bytes.empty() ? append_command(*request, arguments)
                         : append_request_bytes(*request, request_bytes);
@@ -383,7 +388,7 @@ bool GatewayClient::handle_script_reads(const Item& item) {
 
 void GatewayClient::handle_blocking(const Item& item) {
   blocked_sequence_ = item.sequence;
-  if (!item.payload.empty()) replace_sent_request(item.sequence, item.payload);
+  if (!item.payload.empty()) replace_request(item.sequence, item.payload);
   if (item.value != 0) {
     withheld_sequence_ = item.sequence;
   } else if (unblocked_sequence_ == item.sequence) {
@@ -394,13 +399,31 @@ void GatewayClient::handle_blocking(const Item& item) {
   wake();
 }
 
-void GatewayClient::replace_sent_request(SequenceNumber sequence, std::string_view bytes) {
+bool GatewayClient::has_interrupted_read() const {
+  return gateway_.is_interrupted() && has_unresolved_read() &&
+         unresolved_reads_.at(first_sequence_).get_open_count() < gateway_.get_open_count();
+}
+
+// The next primary would skip the entries that were added during the interruption.
+void GatewayClient::resolve_interrupted_read() {
+  while (has_interrupted_read()) {
+    const UnresolvedRead& read = unresolved_reads_.at(first_sequence_);
+    if (const auto bytes = read.resolve_request({request_bytes_.data(), requests_[0].byte_count},
+                                                *client_.get_port_executor().find_shard())) {
+      return replace_request(first_sequence_, *bytes);
+    }
+    answer_logged_requests(first_sequence_ + 1, first_sequence_);
+  }
+}
+
+void GatewayClient::replace_request(SequenceNumber sequence, std::string_view bytes) {
+  unresolved_reads_.erase(sequence);
   Request& request = requests_[sequence - first_sequence_];
   const std::size_t begin = request.offset - requests_[0].offset;
   const std::size_t previous_size = std::exchange(request.byte_count, bytes.size());
   std::string buffer = request_bytes_.take_elements();
   request_bytes_.get_tail() = std::move(buffer.replace(begin, previous_size, bytes));
-  sent_request_bytes_ += bytes.size() - previous_size;
+  if (sent_request_bytes_ > begin) sent_request_bytes_ += bytes.size() - previous_size;
   while (++sequence < get_next_sequence())
     requests_[sequence - first_sequence_].offset += bytes.size() - previous_size;
 }
@@ -507,6 +530,9 @@ void GatewayClient::answer_first_request(std::string_view reply) {
   if (!recovered_replies_.empty() && recovered_replies_.begin()->first == first_sequence_) {
     recovered_bytes_ -= recovered_replies_.begin()->second.size();
     recovered_replies_.erase(recovered_replies_.begin());
+  }
+  if (request.may_block) [[unlikely]] {
+    unresolved_reads_.erase(first_sequence_);
   }
   sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
   request_bytes_.remove_prefix(request.byte_count);
@@ -619,6 +645,7 @@ void GatewayClient::handle_stream_start() {
     reach_injection_point("gateway_request_resent");
     gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
   }
+  resolve_interrupted_read();
   if (client_.is_leaving()) withhold_blocking_request();
   first_unsent_sequence_ = first_sequence_;
   messages_.clear();

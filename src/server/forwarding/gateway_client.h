@@ -12,6 +12,7 @@
 #include "server/forwarding/fifo_buffer.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/protocol.h"
+#include "server/forwarding/unresolved_read.h"
 #include "server/subscription_registry.h"
 #include "shard/receipt.h"
 
@@ -87,6 +88,10 @@ class GatewayClient {
   ClientTracker* find_tracker(SequenceNumber sequence) const;
   // Returns whether the primary may have an unanswered request.
   bool has_sent_request() const { return first_sequence_ < first_unsent_sequence_; }
+  // Returns whether the oldest request is an XREAD whose `$` no primary has resolved.
+  bool has_unresolved_read() const { return unresolved_reads_.contains(first_sequence_); }
+  // Returns whether a failure has delayed such a request, which is older than the stream's fence.
+  bool has_interrupted_read() const;
   // Returns false if the item violates the protocol.
   bool handle_item(const Item& item);
   void release_durable_replies();
@@ -148,7 +153,8 @@ class GatewayClient {
   bool is_tracked_script(const commands::CommandSpec& spec) const;
   void send_unblock();
   void handle_blocking(const Item& item);
-  void replace_sent_request(SequenceNumber sequence, std::string_view bytes);
+  void resolve_interrupted_read();
+  void replace_request(SequenceNumber sequence, std::string_view bytes);
   void handle_reply(const Item& item);
   // Returns false if `following_bytes` violates the protocol.
   bool handle_reply_part(std::string_view part, std::uint64_t following_bytes);
@@ -213,6 +219,7 @@ class GatewayClient {
   std::map<SequenceNumber, std::string> recovered_replies_;
   std::size_t recovered_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
+  std::map<SequenceNumber, UnresolvedRead> unresolved_reads_;
   PrimaryLoss last_loss_;
   // The requests before this one belong to earlier clients with the same index.
   SequenceNumber initial_sequence_ = 0;
