@@ -252,7 +252,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [script-caches-exceed-memory.md](script-caches-exceed-memory.md): Bug: compiled scripts on replicas made writes fail.
 - [script-message-overtakes-write.md](script-message-overtakes-write.md): Bug: a script's message overtook an earlier write of its connection.
 - [self-connection.md](self-connection.md): A connection to a stopped node reached itself.
-- [shard-channel-redirection-loop.md](shard-channel-redirection-loop.md): Bug: gateways redirect a shard channel to each other (open).
+- [shard-channel-redirection-loop.md](shard-channel-redirection-loop.md): Bug: gateways redirected a shard channel to each other.
 - [single-data-site.md](single-data-site.md): `init` crashed with data nodes in one site.
 - [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.

@@ -128,6 +128,10 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
 void ClientPort::apply_state(const SharedState& previous) {
   if (get_context().state.users != previous.users) apply_users();
   if (get_context().state.settings != previous.settings) apply_settings();
+  if (get_topology().shard_index_by_slot != previous.topology->shard_index_by_slot ||
+      get_topology().growing_shards != previous.topology->growing_shards) {
+    unsubscribe_from_moved_channels();
+  }
   update_listeners();
   const std::size_t copy_count = std::max<std::size_t>(get_topology().local_copies.size(), 1);
   get_script_engine().set_max_source_bytes(

@@ -44,9 +44,12 @@ void ClientPort::unsubscribe_from_moved_channels() {
   constexpr SubscriptionKind kKind = SubscriptionKind::kShardChannel;
   std::vector<std::pair<Session*, std::string>> moved_subscriptions;
   for (const auto& [channel, subscribers] : get_subscriptions().get_subscribers(kKind)) {
-    if (owns_slot(get_key_slot(channel))) continue;
+    const Slot slot = get_key_slot(channel);
+    if (owns_slot(slot)) continue;
     for (Subscriber* subscriber : subscribers) {
-      moved_subscriptions.emplace_back(static_cast<Session*>(subscriber), channel);
+      auto* const session = static_cast<Session*>(subscriber);
+      if (!get_router().serves_channels(slot, session->get_view()))
+        moved_subscriptions.emplace_back(session, channel);
     }
   }
   for (const auto& [session, channel] : moved_subscriptions) {

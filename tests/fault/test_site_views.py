@@ -166,9 +166,6 @@ def test_lagging_gateway_of_a_moved_slot_does_not_redirect_back(start_cluster, i
     assert max(redirect_counts) <= 2
 
 
-@pytest.mark.xfail(
-    reason="journal/shard-channel-redirection-loop.md", raises=pytest.fail.Exception, strict=False
-)
 def test_lagging_gateways_do_not_redirect_a_shard_channel_to_each_other(start_cluster):
     cluster = start_cluster(shard_count=4, settings={"server.write_timeout": "6s"})
     addresses = [get_site_addresses(cluster, "c")[0]] * 1000
@@ -181,8 +178,9 @@ def test_lagging_gateways_do_not_redirect_a_shard_channel_to_each_other(start_cl
             for _ in range(16):
                 command = ("SPUBLISH", channel, "message")
                 (reply,) = connect(addresses[channel]).execute_pipeline([command])
-                if not isinstance(reply, ReplyError) or reply.code != "MOVED":
+                if not isinstance(reply, ReplyError):
                     return
+                assert reply.code == "MOVED", reply
                 addresses[channel] = reply.message.split()[2]
             pytest.fail(f"channel {channel} was redirected 16 times")
 

@@ -192,8 +192,8 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     return reject_request(&spec, kCrossSlotError);
   }
   has_used_key_ |= slot.has_value();
-  if (spec.has_flag(commands::kChannelKeys) && slot && !get_port_executor().owns_slot(*slot))
-      [[unlikely]] {
+  if (spec.has_flag(commands::kChannelKeys) && slot &&
+      !get_router().serves_channels(*slot, get_view())) [[unlikely]] {
     return reject_request(&spec, describe_redirection(slot));
   }
   if (spec.handler == nullptr && arguments.size() > get_max_argument_count(spec)) [[unlikely]] {

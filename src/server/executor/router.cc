@@ -86,6 +86,15 @@ bool Router::may_have_gained_slot(Slot slot) const {
          route->slots != std::vector<SlotRange>{{slot, slot}};
 }
 
+// A site's copies and maps learn of a move at different times, so each gateway may name the other.
+// A message reaches the subscribers of every port, so both may serve the channel meanwhile.
+bool Router::serves_channels(Slot slot, control::ViewId view) const {
+  if (owns_slot(slot)) return true;
+  if (view == control::kDirectView || shard_ == nullptr) return false;
+  const control::ShardRoute* const owner = get_topology().find_slot_owner(slot);
+  return (owner != nullptr && owner->id == shard_->get_id()) || may_have_gained_slot(slot);
+}
+
 control::CopyAddress Router::get_self(control::ViewId view) const {
   control::CopyAddress self = self_;
   if (const auto* site_view = get_topology().find_site_view(view)) {

@@ -50,6 +50,8 @@ class Router {
     return (is_gateway(view) || is_draining_with(slot, view)) &&
            (may_serve_slot(slot) || (slot && may_have_gained_slot(*slot)));
   }
+  // Returns whether this port executes SPUBLISH and SSUBSCRIBE in `slot` for the clients of `view`.
+  bool serves_channels(Slot slot, control::ViewId view) const;
   bool is_gateway(control::ViewId view) const {
     return (redirected_view_mask_ & (1U << view)) == 0;
   }
