@@ -229,6 +229,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [proxied-requests-reach-previous-release.md](proxied-requests-reach-previous-release.md): Proxied control requests could reach release 0.3.
 - [publish-after-failed-write.md](publish-after-failed-write.md): Bug: a message was delivered although the write before it had failed.
 - [publish-fan-out.md](publish-fan-out.md): Bug: one message to many subscribers exceeded the memory limit.
+- [quadratic-pattern-matching.md](quadratic-pattern-matching.md): Bug: a pattern of a subscription or an ACL rule stalled its worker.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
 - [redirection-loop-on-reused-port.md](redirection-loop-on-reused-port.md): Bug: a site client was redirected to its own connection without end.

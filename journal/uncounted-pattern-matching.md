@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** Patterns of subscriptions and of ACL rules are matched on the worker, which such a pair of pattern and name still stalls. `tests/regression/store/subscription_pattern_stalls_worker.py` shows it.
+Patterns of subscriptions and of ACL rules needed [another fix](quadratic-pattern-matching.md).

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/glob.h"
 #include "server/shared_state.h"
 
 namespace keelkv::server {
@@ -118,6 +119,8 @@ Result<EditSharedState> make_set_user_edit(Arguments arguments) {
   KEELKV_RETURN_IF_ERROR(check_edit_size(arguments));
   EditSharedState edit{SharedEditKind::kSetUser, {arguments.begin(), arguments.end()}};
   for (std::string& rule : std::span(edit.arguments).subspan(1)) {
+    if (rule.find_first_of("~%&") == 0 && !is_linear_glob(rule))
+      return make_error(ErrorCode::kInvalidArgument, "{}", kGlobLimitMessage);
     if (!rule.starts_with('>') && !rule.starts_with('<')) continue;
     rule = (rule.front() == '>' ? '#' : '!') + hash_password(std::string_view(rule).substr(1));
   }

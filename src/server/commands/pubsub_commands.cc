@@ -10,8 +10,14 @@ using enum SubscriptionKind;
 // Below the size of a frame between nodes, and of a subscriber's output limit.
 constexpr std::size_t kMaxMessageBytes = 16 * kMiB;
 
+// These patterns are matched on the worker.
+void check_patterns(Arguments patterns) {
+  if (!std::ranges::all_of(patterns, is_linear_glob)) throw_error("ERR {}", kGlobLimitMessage);
+}
+
 template <SubscriptionKind kKind>
 void execute_subscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  if (kKind == kPattern) check_patterns(arguments.subspan(1));
   for (const std::string_view name : arguments.subspan(1)) {
     session.get_port().subscribe(session, kKind, name);
   }
@@ -47,6 +53,7 @@ const SubscriptionRegistry::SubscribersByName& get_subscribers(const Session& se
 template <SubscriptionKind kKind>
 void execute_pubsub_channels(Session& session, Arguments arguments, ReplyWriter& reply) {
   if (arguments.size() > 3) throw_syntax_error();
+  check_patterns(arguments.subspan(2));
   std::vector<std::string_view> channels;
   for (const auto& [channel, subscribers] : get_subscribers(session, kKind)) {
     if (arguments.size() == 2 || match_glob(arguments[2], channel)) channels.push_back(channel);
