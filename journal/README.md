@@ -163,6 +163,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
 - [changed-client-port.md](changed-client-port.md): A changed client port did not listen.
 - [cjson-buffer-leak.md](cjson-buffer-leak.md): An interrupted cjson call leaked its buffer.
+- [closed-connections-of-loading-copy.md](closed-connections-of-loading-copy.md): Bug: closed connections counted toward max_clients while a copy loaded.
 - [compressed-snapshot-format.md](compressed-snapshot-format.md): Snapshots of 0.3.0 with compressed values did not load.
 - [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
 - [connection-state-within-transaction.md](connection-state-within-transaction.md): Bug: a transaction's commands ignored its AUTH and SUBSCRIBE.

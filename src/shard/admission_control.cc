@@ -8,7 +8,8 @@ Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Request& requ
   if (request.wait_reason == store::WaitReason::kLock) return wait_for_lock(gate);
   if (request.wait_reason != store::WaitReason::kNone)
     return wait_for_time(gate, request.wait_reason);
-  if (context_.is_offloaded()) return wait_for_offload(gate);
+  // A loading copy executes nothing, so its requests need not wait for its replays.
+  if (context_.is_offloaded() && context_.role != Role::kLoading) return wait_for_offload(gate);
   if (gate.holds_reply_of_ended_term(*context_.tracker)) {
     context_.tracker->wait_for_state_change(gate.admission_waiter_);
     return Admission::kWait;
