@@ -49,6 +49,13 @@ std::size_t append_to_body(char* bytes, std::size_t /*size*/, std::size_t count,
   return count;
 }
 
+// Otherwise the ephemeral port could keep a node on this machine from listening.
+int allow_address_reuse(void* /*context*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+  const int enabled = 1;
+  setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  return CURL_SOCKOPT_OK;
+}
+
 bool is_configuration_error(CURLcode code) {
   return code == CURLE_URL_MALFORMAT || code == CURLE_PEER_FAILED_VERIFICATION ||
          code == CURLE_SSL_CACERT_BADFILE || code == CURLE_BAD_FUNCTION_ARGUMENT;
@@ -86,6 +93,7 @@ Result<S3Reply> S3Connection::send_request(const ArchiveLocation& location,
   set_option(CURLOPT_PATH_AS_IS, 1L);
   set_option(CURLOPT_PROXY, "");
   set_option(CURLOPT_NOSIGNAL, 1L);
+  set_option(CURLOPT_SOCKOPTFUNCTION, &allow_address_reuse);
   set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
   set_option(CURLOPT_LOW_SPEED_TIME, kProgressTimeoutSeconds);

@@ -1,0 +1,16 @@
+# An outgoing connection keeps a node from listening (open for other programs)
+
+**Found by** the [independent check](independent-check.md) of a model, on machines whose ephemeral ports included those of the nodes.
+
+**Symptom.** A restart fails with `Address already in use`.
+
+**Cause.** Linux lets a listener share a port with a connection only if both sockets have `SO_REUSEADDR`.
+
+**Fix.** The connections to S3 were the only ones of KeelKV without that option. They now set it.
+
+**What cannot be fixed.** No process of a stopped node exists that could hold its ports, and a node cannot change another program's socket. Another port is no way out, because peers and clients are configured with this one.
+Only the administrator can reserve it.
+
+**Tests.** `topology/outgoing_connection_takes_node_port`. `topology/foreign_connection_takes_node_port` is an expected failure.
+
+**Cost.** None.
