@@ -246,6 +246,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
 - [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
+- [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).

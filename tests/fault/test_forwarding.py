@@ -511,6 +511,23 @@ def test_request_that_crashes_each_primary_leaves_one_copy(start_cluster, replic
         assert client.execute("GET", "key") == "1"
 
 
+@pytest.mark.xfail(reason="journal/resent-crash.md", raises=pytest.fail.Exception, strict=False)
+def test_request_that_crashes_its_primary_leaves_two_copies(start_cluster):
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED,
+        environment={"KEELKV_CRASH_AT": "server_token_replayed"},
+        settings={"server.write_timeout": "20s"},
+    )
+    gateways = [Connection(find_gateway(cluster, site)) for site in list_replica_sites(cluster)]
+    request = ("IDEMPOTENT", "{key}token", "INCR", "key")
+    assert gateways[0].execute(*request) == 1
+    try:
+        gateways[0].execute_pipeline([request])
+        assert [gateway.execute("PING") for gateway in gateways] == ["PONG"] * 2
+    except OSError as error:
+        pytest.fail(f"a second copy has stopped: {error}")
+
+
 def test_early_reply_is_visible_at_once_and_needs_the_gateways_member(start_cluster):
     cluster = start_cluster(site_delay_ms=10)
     site = list_replica_sites(cluster)[0]
