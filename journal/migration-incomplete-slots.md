@@ -12,8 +12,10 @@
 
 **Rejected.** Applying the `RESTORE-ASKING` is wrong, because the two replication streams have no common order, so the `DEL` could follow it.
 
-**Remaining.** If the source is lost while the import lags, the follower cannot ask, and applies the deletions without a mark.
+**A second case.** If the source was lost while the import lagged, the follower could not ask, and applied the deletions without a mark. A model review of the first fix found that. A deletion now applies only with an answer that the primary gave after it. While writes wait, a thread asks every 50 ms, so a backlog still applies after the source is lost. The copy ends before the first deletion without an answer.
 
-**Tests.** `migration/reload_answers_nil_for_copied_keys`, `migration/source_slot_move_deletes_copied_keys`, `migration/slot_move_to_empty_primary_deletes_copied_keys`, `migration/loading_check_is_bypassed`, `test_copy_is_incomplete_until_a_slot_move_is_abandoned`. `test_flush_and_lost_backlog_cause_a_reload` now polls through a client that retries `LOADING`.
+Marking the slots of such deletions was rejected. Expiry also deletes keys, so nearly every crash of a busy source primary would cause a reload, and `detach` would nearly always refuse.
 
-**Cost.** Reads fail during a load. Each read during a migration opens one more entry. With a cluster as the source, a batch with deletions costs a `CLUSTER NODES`.
+**Tests.** `migration/lagging_import_deletes_moved_keys`, `migration/reload_answers_nil_for_copied_keys`, `migration/source_slot_move_deletes_copied_keys`, `migration/slot_move_to_empty_primary_deletes_copied_keys`, `migration/loading_check_is_bypassed`, `test_copy_is_incomplete_until_a_slot_move_is_abandoned`. `test_flush_and_lost_backlog_cause_a_reload` now polls through a client that retries `LOADING`.
+
+**Cost.** Reads fail during a load. Each read during a migration opens one more entry. With a cluster as the source, a batch with deletions costs a `CLUSTER NODES`, and waits while the primary is silent. The copy of a lost source can lack writes that had arrived: those of about the last 50 ms, or since the import was suspended.

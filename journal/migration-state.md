@@ -42,9 +42,8 @@ returns the progress in one step, like the promise of Paxos. Blocks have sequenc
 old markers allowed one block for each slot and round trip. A command with several keys gets its own block, which can run on a fork.
 
 The cutover's lock has a deadline only so that a killed cutover does not block the next. Its commit is a compare-and-swap, and it reads the
-source's offsets again after the final pause, so no clock decides whether the copy is complete. One window remains: a failing cutover
-that is suspended for longer than its lock between its last check and its `CLIENT UNPAUSE`. The source has no fencing token that could close it.
-`min-replicas-to-write` covers all of it except the moment before the winner has set that.
+source's offsets again after the final pause, so no clock decides whether the copy is complete. A failing cutover can be suspended for longer than its lock
+before its `CLIENT UNPAUSE`; [cutover-late-rollback.md](cutover-late-rollback.md) fences that request.
 
 ## Stopping the source
 

@@ -15,6 +15,7 @@ constexpr Duration kPollInterval = 2ms;
 constexpr Duration kReplyMargin = 200ms;
 // The lock outlasts the pause by this much, so that a failed cutover can still resume the source.
 constexpr Duration kLockMargin = 3s;
+constexpr Duration kResumeTimeout = 10s;
 
 class Cutover {
  public:
@@ -36,6 +37,7 @@ class Cutover {
     // An earlier cutover may have been interrupted after its commit.
     const bool is_committed = control.phase == Phase::kFinishing;
     KEELKV_RETURN_IF_ERROR(is_committed ? check_final_copy() : wait_for_short_lag());
+    KEELKV_RETURN_IF_ERROR(fence_.open_connections(MonotonicClock::now() + options_.timeout));
 
     const MonotonicTime start_time = MonotonicClock::now();
     const MonotonicTime deadline = start_time + options_.timeout;
@@ -43,6 +45,7 @@ class Cutover {
       if (!is_committed) KEELKV_RETURN_IF_ERROR(simulate_pause());
     } else {
       if (is_committed) {
+        KEELKV_RETURN_IF_ERROR(fence_.close_other_connections(deadline));
         KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause, deadline));
         KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause, deadline));
         KEELKV_RETURN_IF_ERROR(add_pause_advice(check_final_copy()));
@@ -55,6 +58,7 @@ class Cutover {
       }
       reach_injection_point("cutover_committed");
       fence_.disable_writes();
+      if (!fence_.is_exclusive()) KEELKV_RETURN_IF_ERROR(check_final_copy());
       KEELKV_RETURN_IF_ERROR(
           add_pause_advice(end_migration(target_, control, list_checkpoint_slots())));
     }
@@ -147,6 +151,7 @@ class Cutover {
 
   // The first pause ends by itself after `deadline`, in case this process is killed.
   Status pause_and_check(MonotonicTime deadline) {
+    KEELKV_RETURN_IF_ERROR(fence_.close_other_connections(deadline));
     KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(options_.timeout, deadline));
     KEELKV_ASSIGN_OR_RETURN(const std::vector<ReplicationInfo> infos, wait_for_import(deadline));
     KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause, deadline));
@@ -166,13 +171,20 @@ class Cutover {
   }
 
   // Only the holder of the lock may resume the source, because another cutover relies on its pause.
+  // If the lock expires after the check, its next holder closes the connections that preceded it.
   std::unexpected<Error> roll_back(const Error& error, MonotonicTime deadline) {
     const bool has_lock =
         !has_requested_commit_ && MonotonicClock::now() < deadline + kLockMargin / 2;
     if (!has_lock && !lock_.acquire()) {
       return make_error(error.code, "{}; {}", error.message, kRepeatAdvice);
     }
-    const Status resumed = fence_.resume_writes();
+    Status resumed = fence_.resume_writes(MonotonicClock::now() + kResumeTimeout);
+    if (!resumed && !fence_.has_all_connections()) {
+      // The other nodes must resume even if one is down.
+      std::ignore = fence_.open_connections(MonotonicClock::now() + kResumeTimeout);
+      if (!lock_.acquire()) return make_error(error.code, "{}; {}", error.message, kRepeatAdvice);
+      resumed = fence_.resume_writes(MonotonicClock::now() + kResumeTimeout);
+    }
     // If this fails, the lock expires.
     std::ignore = lock_.release();
     return make_error(error.code, "{}; {}", error.message,

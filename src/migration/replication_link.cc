@@ -70,16 +70,35 @@ Result<ReplicationLink::StreamStart> ReplicationLink::start_stream(
   KEELKV_ASSIGN_OR_RETURN(const std::string line, read_line());
   const std::vector<std::string> words = absl::StrSplit(line, ' ');
   if (words.size() == 2 && words[0] == "+CONTINUE" && words[1] == replication_id) {
+    start_offset_ = offset;
+    set_stream_position(read_position_);
     return StreamStart{replication_id, offset};
   }
   if (words.size() == 3 && words[0] == "+FULLRESYNC" && resp::parse_int64(words[2])) {
-    return StreamStart{words[1], *resp::parse_int64(words[2]), true};
+    start_offset_ = *resp::parse_int64(words[2]);
+    return StreamStart{words[1], start_offset_, true};
   }
   // CONTINUE with another ID follows a failover since connect().
   const bool is_transient = words[0] == "+CONTINUE" || words[0] == "-NOMASTERLINK" ||
                             words[0] == "-LOADING" || words[0] == "-BUSY";
   return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                     "{} answered PSYNC with {:?}", io::format_endpoint(primary_), line);
+}
+
+void ReplicationLink::set_stream_position(std::uint64_t position) {
+  const std::lock_guard lock(mutex_);
+  stream_position_ = position;
+}
+
+std::int64_t ReplicationLink::get_received_offset() {
+  const std::lock_guard lock(mutex_);
+  if (!stream_position_) return -1;
+  return start_offset_ + static_cast<std::int64_t>(spool_size_ - *stream_position_);
+}
+
+Status ReplicationLink::get_status() {
+  const std::lock_guard lock(mutex_);
+  return receiver_status_;
 }
 
 void ReplicationLink::run_receiver(const std::stop_token& stop_token) {
@@ -163,7 +182,9 @@ Status ReplicationLink::wait_for_snapshot(SnapshotExtent& extent, std::size_t mi
       extent.is_complete = suffix == extent.delimiter;
     }
   }
-  if (extent.is_complete) acknowledge_offset(0);
+  if (!extent.is_complete) return {};
+  set_stream_position(other_bytes + extent.received_bytes);
+  acknowledge_offset(0);
   return {};
 }
 

@@ -35,6 +35,11 @@ class ReplicationLink {
   Status receive_snapshot(const std::function<Status(const rdb::GrowingFile&)>& load);
   // Appends the next bytes of the stream to `buffer`. With `should_wait`, there is at least one.
   Status read_stream(std::string& buffer, bool should_wait);
+  // Returns the offset at which the received stream ends, or -1 before the stream has begun.
+  // Thread-safe.
+  std::int64_t get_received_offset();
+  // Returns the error that has ended the connection, even if input remains. Thread-safe.
+  Status get_status();
 
   // FAILOVER promotes a replica whose offset equals the primary's, and SHUTDOWN waits for that.
   // Unless `is_exact`, the link reports one byte more. No command is that short, so the offsets are
@@ -53,6 +58,7 @@ class ReplicationLink {
     bool is_complete = false;
   };
 
+  void set_stream_position(std::uint64_t position);
   void run_receiver(const std::stop_token& stop_token);
   void append_input(std::string_view input);
   // Returns the size of the spool file, once it is at least `min_size`.
@@ -67,6 +73,7 @@ class ReplicationLink {
   io::FileDescriptor spool_file_;
   std::uint64_t read_position_ = 0;
   std::uint64_t freed_bytes_ = 0;
+  std::int64_t start_offset_ = 0;
   // Nothing is acknowledged while this is negative.
   std::atomic<std::int64_t> acknowledged_offset_ = -1;
 
@@ -79,6 +86,8 @@ class ReplicationLink {
   std::mutex mutex_;
   std::condition_variable_any has_changed_;
   std::uint64_t spool_size_ = 0;
+  // This is the position in the spool file that corresponds to `start_offset_`.
+  std::optional<std::uint64_t> stream_position_;
   Status receiver_status_;
 
   std::jthread receiver_;

@@ -2,8 +2,8 @@
 
 #include "base/injection.h"
 #include "commands/argument_parsing.h"
-#include "migration/cluster_nodes.h"
 #include "migration/replication_link.h"
+#include "migration/slot_move_monitor.h"
 #include "migration/slot_writer.h"
 #include "migration/snapshot_loader.h"
 #include "migration/stream_reader.h"
@@ -37,6 +37,10 @@ bool can_resume(const Origin& checkpoint, std::span<const SlotProgress> slots,
   return has_offset(info, checkpoint.replication_id, highest_offset);
 }
 
+bool is_deletion(const SlotWriter::Write& write) {
+  return write.request.command.front() == "UNLINK";
+}
+
 // Represents the complete transactions that have arrived.
 struct Batch {
   std::vector<std::vector<SlotWriter::Write>> transactions;
@@ -44,7 +48,6 @@ struct Batch {
   Result<Translation> last_translation;
   std::uint64_t write_count = 0;
   bool changes_libraries = false;
-  bool has_deletion = false;
   // The last command is REPLCONF GETACK.
   bool requests_acknowledgement = false;
 };
@@ -65,7 +68,6 @@ Result<Batch> read_batch(StreamReader& reader, std::optional<std::uint64_t> data
     batch.changes_libraries |= translation->changes_libraries;
     batch.write_count += translation->requests.empty() ? 0 : 1;
     for (client::Request& request : translation->requests) {
-      batch.has_deletion |= request.command.front() == "UNLINK";
       transaction.push_back({std::move(request), checkpoint.offset, translation->has_large_result});
     }
     if (reader.is_in_transaction() || transaction.empty()) continue;
@@ -170,6 +172,11 @@ Status ShardFollower::run_session() {
   origin.address = io::format_endpoint(shard_.primary);
   origin.run_id = info.run_id;
   origin.replication_id = start.replication_id;
+  std::unique_ptr<SlotMoveMonitor> monitor;
+  if (info.is_cluster) {
+    monitor = std::make_unique<SlotMoveMonitor>(limit_timeout(options_.source, kSourceTimeout),
+                                                shard_, link, applied_offset_);
+  }
   if (start.has_snapshot) {
     KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, slots, origin));
     counters_.has_loaded_shard = true;
@@ -181,7 +188,7 @@ Status ShardFollower::run_session() {
   unfinished_snapshot_count_ = 0;
   ++counters_.library_change_count;
 
-  Status status = apply_stream(link, writer, std::move(origin), info.is_cluster);
+  Status status = apply_stream(link, writer, std::move(origin), monitor.get());
   if (!status && status.error().message.contains(": AMBIGUOUS ")) {
     print_event("reloading: " + status.error().message);
     status = {};
@@ -193,14 +200,23 @@ Status ShardFollower::run_session() {
   return status;
 }
 
-// Returns the slots of this shard that its primary is exporting or has lost, unless it is silent.
-std::optional<SlotSet> ShardFollower::find_departing_slots() {
-  const auto nodes = read_cluster_nodes(source_, shard_.primary);
-  if (!nodes) return std::nullopt;
-  SlotSet slots;
-  for (const Slot slot : shard_.slots)
-    slots[slot] = nodes->front().exported_slots[slot] || !nodes->front().slots[slot];
-  return slots;
+// Only the primary knows whether the deletion at `offset` is part of a slot move. If it is lost,
+// the copy ends with the queued writes, which precede that deletion.
+Status ShardFollower::wait_for_observation(ReplicationLink& link, SlotWriter& writer,
+                                           SlotMoveMonitor& monitor, std::int64_t offset) {
+  for (bool is_first_attempt = true; !stop_source_.stop_requested(); is_first_attempt = false) {
+    const auto observation = monitor.observe_slots(offset);
+    if (observation) return {};
+    KEELKV_RETURN_IF_ERROR(writer.flush());
+    if (is_first_attempt) {
+      print_event(fmt::format(
+          "the deletion at offset {} and the later writes need an answer to CLUSTER NODES: {}",
+          offset, observation.error().message));
+    }
+    KEELKV_RETURN_IF_ERROR(link.get_status());
+    sleep_unless_stopped(stop_source_.get_token(), kReconnectDelay);
+  }
+  return make_error(ErrorCode::kCancelled, "the import was stopped");
 }
 
 bool ShardFollower::is_source_shutting_down() {
@@ -246,15 +262,17 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
 // The source deletes each key that it moves to another shard, whose follower cannot write it. Such
 // a slot is incomplete until its next snapshot.
 Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint,
-                                   bool is_cluster) {
+                                   SlotMoveMonitor* monitor) {
   StreamReader reader;
   SlotSet incomplete_slots;
   MonotonicTime next_check_time = MonotonicTime::min();
-  // Returns whether the source has kept a slot that is marked.
-  const auto mark_departing_slots = [&] {
-    next_check_time = MonotonicClock::now() + kSlotMoveCheckInterval;
-    const SlotSet slots = find_departing_slots().value_or(incomplete_slots);
-    const bool has_move_ended = (incomplete_slots & ~slots).any();
+  std::int64_t observed_offset = -1;
+  // The source has kept a slot that is marked.
+  bool has_move_ended = false;
+  const auto mark_departing_slots = [&](const SlotMoveMonitor::Observation& observation) {
+    observed_offset = observation.offset;
+    const SlotSet& slots = observation.departing_slots;
+    has_move_ended |= (incomplete_slots & ~slots).any();
     Origin origin = checkpoint;
     origin.is_complete = false;
     for (const Slot slot : shard_.slots) {
@@ -262,10 +280,9 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     }
     incomplete_slots |= slots;
     checkpoint.is_complete = !incomplete_slots[shard_.slots.front()];
-    return has_move_ended;
   };
   bool is_shutting_down = false;
-  for (bool has_queued_checkpoint = is_cluster;;) {
+  for (bool has_queued_checkpoint = monitor != nullptr;;) {
     applied_offset_ = checkpoint.offset;
     link.acknowledge_offset(checkpoint.offset, /*is_exact=*/is_shutting_down);
     KEELKV_RETURN_IF_ERROR(
@@ -276,9 +293,20 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     if (batch.changes_libraries) ++counters_.library_change_count;
     const bool is_check_due = next_check_time == MonotonicTime::min() ||
                               (incomplete_slots.any() && MonotonicClock::now() > next_check_time);
-    if (is_cluster && (batch.has_deletion || is_check_due) && mark_departing_slots() && translation)
-      translation->reload_cause = "a slot move has ended";
-    for (auto& transaction : batch.transactions) writer.add_transaction(std::move(transaction));
+    if (monitor != nullptr && is_check_due) {
+      next_check_time = MonotonicClock::now() + kSlotMoveCheckInterval;
+      if (const auto observation = monitor->observe_slots()) mark_departing_slots(*observation);
+    }
+    for (auto& transaction : batch.transactions) {
+      const std::int64_t offset = transaction.back().offset;
+      if (monitor != nullptr && offset > observed_offset &&
+          std::ranges::any_of(transaction, is_deletion)) {
+        KEELKV_RETURN_IF_ERROR(wait_for_observation(link, writer, *monitor, offset));
+        mark_departing_slots(*monitor->observe_slots(offset));
+      }
+      writer.add_transaction(std::move(transaction));
+    }
+    if (has_move_ended && translation) translation->reload_cause = "a slot move has ended";
     KEELKV_RETURN_IF_ERROR(writer.flush());
     if (batch.write_count > 0) reach_injection_point("migration_writes_applied");
     counters_.write_count += batch.write_count;

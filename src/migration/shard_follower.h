@@ -11,6 +11,7 @@
 namespace keelkv::migration {
 
 class ReplicationLink;
+class SlotMoveMonitor;
 class SlotWriter;
 
 // These are totals of all followers.
@@ -44,9 +45,11 @@ class ShardFollower {
   Result<Control> allocate_epoch();
   Status reload_slots(ReplicationLink& link, SlotWriter& writer,
                       std::span<const SlotProgress> slots, Origin origin);
+  // `monitor` is null for a standalone source.
   Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint,
-                      bool is_cluster);
-  std::optional<SlotSet> find_departing_slots();
+                      SlotMoveMonitor* monitor);
+  Status wait_for_observation(ReplicationLink& link, SlotWriter& writer, SlotMoveMonitor& monitor,
+                              std::int64_t offset);
   bool is_source_shutting_down();
   Status mark_for_reload();
   void print_event(std::string_view text) const;

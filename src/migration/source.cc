@@ -159,7 +159,8 @@ Status explain_denial(Status status) {
   if (status || !status.error().message.contains("NOPERM")) return status;
   status.error().message +=
       "\nA migration's user needs these ACL rules on the source: +psync +replconf +info +select "
-      "+cluster|slots +cluster|nodes +function|list +client|pause +client|unpause +config|set "
+      "+cluster|slots +cluster|nodes +function|list +client|pause +client|unpause +client|setname "
+      "+client|list +client|kill +config|set "
       "+config|rewrite +scan +exists +dump +pexpiretime %R~*";
   return status;
 }

@@ -10,6 +10,8 @@
 namespace keelkv::migration {
 namespace {
 
+constexpr std::string_view kConnectionNamePrefix = "keelkv-cutover-";
+
 // The import itself is listed too, with port 0.
 std::vector<io::Endpoint> list_connected_replicas(std::string_view info) {
   std::vector<io::Endpoint> replicas;
@@ -92,34 +94,94 @@ std::vector<io::Endpoint> SourceFence::list_nodes() const {
 }
 
 // A connection stays open after `deadline`, so that CLIENT UNPAUSE cannot overtake a delayed pause.
-Status SourceFence::send_in_order(std::span<const io::Endpoint> nodes,
-                                  const client::Command& command, MonotonicTime deadline) {
-  std::erase_if(pause_connections_, [](const auto& pair) { return pair.second.is_closed(); });
+Result<std::vector<resp::Reply>> SourceFence::send_in_order(std::span<const io::Endpoint> nodes,
+                                                            const client::Command& command,
+                                                            MonotonicTime deadline) {
   const std::size_t first_index = pause_replies_.size();
   for (const io::Endpoint& node : nodes) {
-    pause_connections_.try_emplace(node, loop_, node, client::ConnectionOptions{credentials_})
-        .first->second.send_command(command, pause_replies_.emplace_back());
+    client::Connection& connection = pause_connections_.at(node);
+    if (connection.is_closed()) {
+      pause_replies_.emplace_back(std::unexpected(connection.get_status().error()));
+    } else {
+      connection.send_command(command, pause_replies_.emplace_back());
+    }
   }
   const auto is_idle = [this](const io::Endpoint& node) {
     return pause_connections_.at(node).is_idle();
   };
   loop_.run_until([&] { return std::ranges::all_of(nodes, is_idle); }, deadline);
+  std::vector<resp::Reply> replies;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (!is_idle(nodes[index])) {
       return make_error(ErrorCode::kTimeout, "{} has not answered {} {}",
                         io::format_endpoint(nodes[index]), command[0], command[1]);
     }
-    KEELKV_RETURN_IF_ERROR(std::move(pause_replies_[first_index + index]));
+    KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(pause_replies_[first_index + index]));
+  }
+  return replies;
+}
+
+// The ACL rules for release 0.3 lack CLIENT SETNAME and CLIENT LIST.
+Status SourceFence::accept_refusal(const Error& error) {
+  if (error.code != ErrorCode::kInvalidArgument) return std::unexpected(error);
+  if (std::exchange(is_exclusive_, false)) {
+    warnings_.push_back("an earlier cutover that still runs could end the pause of this node: " +
+                        error.message);
+  }
+  return {};
+}
+
+Status SourceFence::open_connections(MonotonicTime deadline) {
+  std::erase_if(pause_connections_, [](const auto& pair) { return pair.second.is_closed(); });
+  std::vector<io::Endpoint> nodes;
+  for (const io::Endpoint& node : list_nodes()) {
+    if (pause_connections_.try_emplace(node, loop_, node, client::ConnectionOptions{credentials_})
+            .second)
+      nodes.push_back(node);
+  }
+  const auto replies = send_in_order(
+      nodes, {"CLIENT", "SETNAME", std::string(kConnectionNamePrefix) + id_}, deadline);
+  // Another cutover could miss a connection that gets its name later.
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    client::Connection& connection = pause_connections_.at(nodes[index]);
+    const auto& reply = pause_replies_[pause_replies_.size() - nodes.size() + index];
+    if (!connection.is_idle() || (!reply && !accept_refusal(reply.error())))
+      connection.handle_close({ErrorCode::kUnavailable, "CLIENT SETNAME has failed"});
+  }
+  return replies ? Status() : accept_refusal(replies.error());
+}
+
+bool SourceFence::has_all_connections() const {
+  return std::ranges::none_of(pause_connections_,
+                              [](const auto& pair) { return pair.second.is_closed(); });
+}
+
+Status SourceFence::close_other_connections(MonotonicTime deadline) {
+  const std::vector<io::Endpoint> nodes = list_nodes();
+  const auto lists = send_in_order(nodes, {"CLIENT", "LIST", "TYPE", "normal"}, deadline);
+  if (!lists) return accept_refusal(lists.error());
+  const std::string name_prefix = fmt::format(" name={}", kConnectionNamePrefix);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    // Each line starts with "id=<number> ".
+    for (const std::string& line :
+         std::vector<std::string>(absl::StrSplit((*lists)[index].text, '\n'))) {
+      if (!line.contains(name_prefix) || line.contains(name_prefix + id_)) continue;
+      KEELKV_RETURN_IF_ERROR(
+          send_in_order({&nodes[index], 1},
+                        {"CLIENT", "KILL", "ID", line.substr(3, line.find(' ') - 3)}, deadline));
+    }
   }
   return {};
 }
 
 Status SourceFence::pause_primaries(Duration duration, MonotonicTime deadline) {
-  return send_in_order(primaries_, make_pause_command(duration), deadline);
+  KEELKV_RETURN_IF_ERROR(send_in_order(primaries_, make_pause_command(duration), deadline));
+  return {};
 }
 
 Status SourceFence::pause_replicas(Duration duration, MonotonicTime deadline) {
-  return send_in_order(replicas_, make_pause_command(duration), deadline);
+  KEELKV_RETURN_IF_ERROR(send_in_order(replicas_, make_pause_command(duration), deadline));
+  return {};
 }
 
 // A followed primary may be listed a second time, under another address.
@@ -143,9 +205,9 @@ Status SourceFence::check_no_other_primary(std::span<const ReplicationInfo> info
   return {};
 }
 
-Status SourceFence::resume_writes() {
-  constexpr Duration kResumeTimeout = 10s;
-  return send_in_order(list_nodes(), {"CLIENT", "UNPAUSE"}, MonotonicClock::now() + kResumeTimeout);
+Status SourceFence::resume_writes(MonotonicTime deadline) {
+  KEELKV_RETURN_IF_ERROR(send_in_order(list_nodes(), {"CLIENT", "UNPAUSE"}, deadline));
+  return {};
 }
 
 void SourceFence::disable_writes() {

@@ -363,6 +363,13 @@ def test_documented_acl_rules_suffice(cluster, valkey, start_migration, tmp_path
     migration.cut_over()
 
 
+def test_cutover_warns_with_the_acl_rules_of_release_0_3(cluster, standalone, start_migration):
+    standalone.execute("ACL", "SETUSER", "default", "-client", "+client|pause", "+client|unpause")
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    assert "could end the pause" in migration.run_command("cutover", "--timeout", 60).stderr
+
+
 def test_redis_is_migrated(cluster, start_standalone, start_migration):
     source = start_standalone(DEBIAN_REDIS)
     migration = start_migration(cluster, [source.address])

@@ -181,6 +181,17 @@ def test_interrupt_resumes_the_source(cluster, standalone, start_standalone, sta
     migration.cut_over()
 
 
+def test_rollback_reconnects_to_the_source(cluster, standalone, start_migration):
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    cutover = migration.start_cutover("--timeout", 600, enabled_point="cutover_waits_for_signal")
+    wait_until(lambda: is_paused(standalone), "the cutover has paused the source")
+    standalone.execute("CLIENT", "KILL", "TYPE", "normal")
+    cutover.send_signal(signal.SIGINT)
+    assert cutover.wait(60) != 0
+    assert not is_paused(standalone)
+
+
 def test_no_standalone_node_accepts_writes_after_the_cutover(
     cluster, standalone, start_standalone, start_migration
 ):
