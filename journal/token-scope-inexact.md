@@ -20,9 +20,11 @@ pattern's match with a token of format 3 only invalidates it. `--key` always sel
 the names of the keys that the archived log changes after `--time`.
 
 Storing the names would also cover a key that was created and deleted outside the archive, but a token would take 90
-bytes or more instead of 75. That case of `--match` remains:
-`pattern_repair_keeps_token_of_unarchived_key` shows it. Invalidating every token of an unknown key would refuse the resends of
-other players' deletions.
+bytes or more instead of 75. A repair with `--match` therefore invalidates a token if the archive lacks its request, and one of
+its keys is neither in the cluster nor in the archive (`pattern_repair_keeps_token_of_unarchived_key`). The archive's names keep the
+resends of other players' deletions working (`test_pattern_repair_keeps_the_tokens_of_other_keys_that_it_can_name`). The cost is an
+error for the resend of an unarchived request on an unselected key that was short-lived or never existed. With unarchived tokens, the
+repair also scans all key names, and may read the archive once more.
 
 A script can also write keys of other slots, whose repair does not read the token's slot. Each such slot now gets a reference
 to the token, through which the repair invalidates it. `repair_keeps_token_of_another_slot` and

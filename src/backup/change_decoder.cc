@@ -41,6 +41,11 @@ Status ChangeDecoder::decode_effects(std::string_view effects) {
       add_effect(rename->source, fmt::format("rename to {:?}", next.name));
     }
     const auto* value = std::get_if<store::effect::SetString>(&next.effect);
+    if (value != nullptr && report_token_ && next.table >= store::kFirstTokenTable &&
+        next.table != store::kMetadataTable &&
+        served_slots_[next.table - store::kFirstTokenTable]) {
+      report_token_(next.name, value->deadline);
+    }
     if (value != nullptr && next.table == store::kMetadataTable &&
         next.name == shard::kSlotStateName) {
       KEELKV_ASSIGN_OR_RETURN(const auto state, decode<shard::SlotState>(value->bytes));

@@ -10,6 +10,9 @@
 
 namespace keelkv::backup {
 
+// Gets the name and the deadline of an idempotency token.
+using TokenVisitor = std::function<void(std::string_view, UnixMilliseconds)>;
+
 // Finds the flushes and the changes of selected keys in consecutive log records of one shard. A
 // slot move copies and deletes keys only in slots that are not served, so those are ignored.
 class ChangeDecoder {
@@ -17,9 +20,11 @@ class ChangeDecoder {
   // Without `selector`, it finds only flushes. The first record must not be inside a record group.
   // If `report_key` is set, it gets the name of each changed key in place of a description.
   ChangeDecoder(std::optional<KeySelector> selector, const SlotSet& served_slots,
-                std::function<void(std::string_view)> report_key = {})
+                std::function<void(std::string_view)> report_key = {},
+                TokenVisitor report_token = {})
       : selector_(std::move(selector)),
         report_key_(std::move(report_key)),
+        report_token_(std::move(report_token)),
         served_slots_(served_slots) {}
 
   // Returns a description of each flush and of each key that `record` changes.
@@ -41,6 +46,7 @@ class ChangeDecoder {
 
   const std::optional<KeySelector> selector_;
   const std::function<void(std::string_view)> report_key_;
+  const TokenVisitor report_token_;
   SlotSet served_slots_;
   std::vector<std::string> descriptions_;
   std::map<std::string, KeyChange> key_changes_;

@@ -58,9 +58,10 @@ class HistoryReader {
   }
 
   Result<SlotSet> read_served_slots(const ReplayPlan& plan) {
-    KEELKV_ASSIGN_OR_RETURN(
-        const RebuiltShard shard,
-        RebuiltShard::rebuild_to(archive_, plan, plan.base.get_lsn(), {.slots = SlotSet()}));
+    KeyFilter filter{.slots = SlotSet()};
+    if (options_.reports_snapshot_keys) filter.report_other_key = options_.report_key;
+    KEELKV_ASSIGN_OR_RETURN(const RebuiltShard shard,
+                            RebuiltShard::rebuild_to(archive_, plan, plan.base.get_lsn(), filter));
     return shard.get_served_slots();
   }
 
@@ -77,7 +78,8 @@ class HistoryReader {
     const Lsn last_lsn = find_last_lsn(plan);
     if (last_lsn <= plan.base.get_lsn()) return {};
     KEELKV_ASSIGN_OR_RETURN(const SlotSet served_slots, read_served_slots(plan));
-    ChangeDecoder decoder(options_.selector, served_slots, options_.report_key);
+    ChangeDecoder decoder(options_.selector, served_slots, options_.report_key,
+                          options_.report_token);
     UnixMilliseconds time = 0;
     const auto read_entry = [&](const log::EntryView& entry, const LogObject& object) {
       // A wrong timestamp must neither leave its object's window nor reorder the changes.

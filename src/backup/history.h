@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "backup/archive.h"
+#include "backup/change_decoder.h"
 #include "backup/key_selector.h"
 
 namespace keelkv::backup {
@@ -16,6 +17,11 @@ struct HistoryOptions {
   // If set, it gets the names of the changed keys, and of some that changed earlier, and only the
   // flushes are listed.
   std::function<void(std::string_view)> report_key = {};
+  // `report_key` also gets the keys of the snapshots that precede the changes, from several
+  // threads.
+  bool reports_snapshot_keys = false;
+  // If set, it gets the token of each request whose keys `report_key` gets.
+  TokenVisitor report_token = {};
 };
 
 struct ArchivedChange {

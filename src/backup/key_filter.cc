@@ -20,6 +20,8 @@ Result<std::string> remove_other_keys(std::string_view effects, const KeyFilter&
     }
     const bool is_kept =
         next.table < kSlotCount ? filter.keeps_key(next.table, next.name) : keeps_table(next.table);
+    if (!is_kept && next.table < kSlotCount && filter.report_other_key)
+      filter.report_other_key(next.name);
     const auto* rename = std::get_if<effect::RenameFrom>(&next.effect);
     const auto* copy = std::get_if<effect::CopyFrom>(&next.effect);
     if (rename != nullptr || copy != nullptr) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -19,6 +20,8 @@ struct KeyFilter {
 
   SlotSet slots = ~SlotSet();
   std::optional<std::string> pattern = {};
+  // If set, it gets the name of each key that is not kept, from several threads.
+  std::function<void(std::string_view)> report_other_key = {};
 };
 
 // Returns the effects for a database that holds only what `filter` keeps. Fails with

@@ -99,6 +99,16 @@ Status visit_cluster_keys(const client::ClusterOptions& options, const KeySelect
   });
 }
 
+// Damage after the time must not prevent the repair. The writes that it hides count as unarchived.
+Status read_later_changes(Archive& archive, const RepairOptions& options, HistoryOptions history) {
+  history.times.earliest = options.restore.time.value_or(0);
+  const auto flushes = list_changes(archive, history);
+  if (flushes) return {};
+  if (!is_damage(flushes.error())) return std::unexpected(flushes.error());
+  log_warning("the tokens of deleted keys may be invalidated: {}", flushes.error().message);
+  return {};
+}
+
 // Names the selected keys that were created after the time of the repair, also if they are gone.
 Status add_selected_keys(Archive& archive, const RepairOptions& options,
                          const KeySelector& selector, TokenRepair& tokens) {
@@ -109,14 +119,24 @@ Status add_selected_keys(Archive& archive, const RepairOptions& options,
   }
   KEELKV_RETURN_IF_ERROR(visit_cluster_keys(options.cluster, selector, add_key));
   if (selector.find_tag()) return {};
-  HistoryOptions history{.selector = selector, .report_key = add_key};
-  history.times.earliest = options.restore.time.value_or(0);
-  const auto flushes = list_changes(archive, history);
-  if (flushes) return {};
-  // Damage after the time must not prevent the repair.
-  if (!is_damage(flushes.error())) return std::unexpected(flushes.error());
-  log_warning("the tokens of deleted keys may stay: {}", flushes.error().message);
-  return {};
+  return read_later_changes(
+      archive, options,
+      {.selector = selector,
+       .report_key = add_key,
+       .report_token = std::bind_front(&TokenRepair::add_logged_token, &tokens)});
+}
+
+// Only a key that is neither in the cluster nor in the archive stays unresolved.
+Status resolve_keys(Archive& archive, const RepairOptions& options, const KeySelector& selector,
+                    TokenRepair& tokens) {
+  const NameVisitor resolve_key = [&](std::string_view name) { tokens.resolve_key(name); };
+  const KeySelector all_keys = KeySelector::make_for_slots(selector.get_slots());
+  if (!tokens.has_unresolved_keys()) return {};
+  KEELKV_RETURN_IF_ERROR(visit_cluster_keys(options.cluster, all_keys, resolve_key));
+  if (!tokens.has_unresolved_keys()) return {};
+  return read_later_changes(
+      archive, options,
+      {.selector = all_keys, .report_key = resolve_key, .reports_snapshot_keys = true});
 }
 
 Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Request> requests) {
@@ -173,6 +193,8 @@ Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
     deletions.push_back({get_key_slot(name), {"UNLINK", name}});
   }
   KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), std::move(deletions)));
+  if (restore.selector)
+    KEELKV_RETURN_IF_ERROR(resolve_keys(archive, options, *restore.selector, tokens));
   KEELKV_RETURN_IF_ERROR(tokens.finish());
   return RepairSummary{summary, new_keys.size(), tokens.get_counts()};
 }

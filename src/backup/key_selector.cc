@@ -15,6 +15,12 @@ KeySelector KeySelector::make_for_pattern(std::string pattern) {
   return selector;
 }
 
+KeySelector KeySelector::make_for_slots(const SlotSet& slots) {
+  KeySelector selector = make_for_pattern("*");
+  selector.slots_ = slots;
+  return selector;
+}
+
 KeySelector KeySelector::make_for_key(std::string_view name) {
   KeySelector selector;
   selector.pattern_ = absl::StrReplaceAll(

@@ -11,6 +11,7 @@ namespace keelkv::backup {
 class KeySelector {
  public:
   static KeySelector make_for_pattern(std::string pattern);
+  static KeySelector make_for_slots(const SlotSet& slots);
   static KeySelector make_for_key(std::string_view name);
   // `tag` is the text between the braces.
   static Result<KeySelector> make_for_hash_tag(std::string_view tag);

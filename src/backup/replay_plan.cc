@@ -6,6 +6,8 @@
 #include "backup/timestamps.h"
 #include "base/logging.h"
 #include "base/parallel.h"
+#include "shard/divergence_monitor.h"
+#include "shard/receipt.h"
 
 namespace keelkv::backup {
 namespace {
@@ -56,8 +58,22 @@ Status check_coverage(ShardId shard, const LogCoverage& coverage) {
                     lost.first_lsn, lost.last_lsn, shard);
 }
 
-// Reads only the objects whose windows contain `time`.
-Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, const ReplayPlan& plan,
+// CutFinder has ignored the timestamp of `entry`. One that precedes `window` slightly is still
+// right, because a stall or a partition delays an entry on its way to the log.
+bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
+  constexpr UnixMilliseconds kMaxDelayMs = 60'000;
+  if (TimeRange{window.earliest - kMaxDelayMs, window.earliest}.contains(entry.header.timestamp))
+    return false;
+  bool has_write = false;
+  entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
+    record = shard::strip_forwarding_data(record);
+    has_write |= !record.empty() && !shard::is_digest_record(record);
+  });
+  return has_write;
+}
+
+// Reads only the objects whose windows contain `time`. Sets `plan.certain_until`.
+Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& plan,
                          UnixMilliseconds time) {
   Lsn min_lsn = plan.base.get_lsn();
   Lsn max_lsn = plan.base.last_lsn;
@@ -83,13 +99,19 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, const ReplayP
         return Status();
       }));
   const CutFinder::Cut cut = finder.get_cut();
-  if (cut.certain_lsn < cut.lsn) {
-    log_warning(
-        "shard {}: lsn {} to {} have wrong timestamps and are restored, although they may be later "
-        "than {}; --time {} excludes them",
-        plan.shard, cut.certain_lsn + 1, cut.lsn, format_timestamp(time),
-        format_timestamp(cut.certain_until));
-  }
+  if (cut.certain_lsn >= cut.lsn) return cut.lsn;
+  KEELKV_RETURN_IF_ERROR(
+      visit_entries(archive, plan.shard, plan.objects, cut.certain_lsn, cut.lsn,
+                    [&](const log::EntryView& entry, const LogObject& object) {
+                      if (may_have_later_write(entry, object.get_window(catalog)))
+                        plan.certain_until = cut.certain_until;
+                      return Status();
+                    }));
+  log_warning(
+      "shard {}: the timestamps of lsn {} to {} do not show whether they precede {}; --time {} "
+      "excludes them",
+      plan.shard, cut.certain_lsn + 1, cut.lsn, format_timestamp(time),
+      format_timestamp(cut.certain_until));
   return cut.lsn;
 }
 

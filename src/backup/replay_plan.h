@@ -15,6 +15,9 @@ struct ReplayPlan {
   ReplayBase base;
   std::vector<LogObject> objects;  // These are all of the shard's log objects.
   Lsn cut_lsn = 0;                 // This is the last LSN before the time.
+  // If this is set, the cut includes writes with wrong timestamps, which may follow the time. The
+  // cut for this earlier time excludes them.
+  std::optional<UnixMilliseconds> certain_until = {};
 };
 
 // Fails with kNotFound if the archive does not cover `time`.

@@ -98,6 +98,12 @@ class Restore {
       if (!shard.exists_at(summary_.time)) continue;
       KEELKV_ASSIGN_OR_RETURN(plans_.emplace_back(),
                               plan_replay(archive_, catalog, id, summary_.time));
+      const std::optional<UnixMilliseconds> certain_until = plans_.back().certain_until;
+      if (!certain_until || !options_.time || options_.allows_later_writes) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "shard {} has writes with wrong timestamps, which may be later than {}; "
+                        "exclude them with --time {}, or include them with --allow-later-writes",
+                        id, format_timestamp(summary_.time), format_timestamp(*certain_until));
     }
     return {};
   }

@@ -21,6 +21,8 @@ struct RestoreOptions {
   std::optional<KeySelector> selector;
   // Deletes no selected key, not even one whose archived version has expired.
   bool keeps_new_keys = false;
+  // Accepts writes whose wrong timestamps do not show whether they precede `time`.
+  bool allows_later_writes = false;
   // If set, it is called for each key that is written, by one thread at a time.
   std::function<void(std::string_view)> report_key;
   // If set, it is called from several threads, before any key of the slot is written.

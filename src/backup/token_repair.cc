@@ -1,5 +1,6 @@
 #include "backup/token_repair.h"
 
+#include "base/checksum.h"
 #include "base/slot_tags.h"
 #include "server/executor/idempotency_token.h"
 #include "store/keyspace_reader.h"
@@ -61,6 +62,12 @@ void TokenRepair::KeyHashes::add_key(std::string_view name) {
   }
 }
 
+void TokenRepair::KeyHashes::remove_key(std::string_view name) {
+  for (const std::uint8_t version : {TokenValue::kScopedVersion, TokenValue::kWideScopeVersion}) {
+    hashes_.erase(qualify_hash(get_key_slot(name), TokenScope::compute_hash(name, version)));
+  }
+}
+
 bool TokenRepair::KeyHashes::has_key(std::string_view name, std::uint8_t version) const {
   return hashes_.contains(
       qualify_hash(get_key_slot(name), TokenScope::compute_hash(name, version)));
@@ -69,6 +76,7 @@ bool TokenRepair::KeyHashes::has_key(std::string_view name, std::uint8_t version
 TokenRepair::TokenRepair(const RepairOptions& options)
     : selector_(options.restore.selector),
       selected_tag_(selector_.and_then(&KeySelector::find_tag)),
+      has_pattern_(selector_ && !selected_tag_ && !selector_->find_key()),
       client_(options.cluster) {}
 
 Status TokenRepair::connect() {
@@ -127,6 +135,21 @@ void TokenRepair::add_selected_key(std::string_view name) {
   slots_with_selected_keys_.set(get_key_slot(name));
 }
 
+void TokenRepair::add_logged_token(std::string_view name, UnixMilliseconds deadline) {
+  const std::lock_guard lock(mutex_);
+  if (deadline >= min_live_deadline_) logged_token_hashes_.insert(compute_checksum(name, deadline));
+}
+
+bool TokenRepair::has_unresolved_keys() {
+  const std::lock_guard lock(mutex_);
+  return !unresolved_keys_.is_empty();
+}
+
+void TokenRepair::resolve_key(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  unresolved_keys_.remove_key(name);
+}
+
 void TokenRepair::add_own_token(std::string_view token) {
   const std::lock_guard lock(mutex_);
   own_token_names_.insert(server::make_token_key(token).name);
@@ -162,11 +185,11 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
     }));
   }
   const std::lock_guard lock(mutex_);
-  if (selector_ && !selected_tag_ && !slots_with_selected_keys_[slot]) return {};
   if (selected_tag_ || slots_with_tokens_[slot]) {
     KEELKV_RETURN_IF_ERROR(
         visit_tokens(slot, [&](Token token) { examine_token(std::move(token), shard); }));
   }
+  if (selector_ && !selected_tag_ && !slots_with_selected_keys_[slot]) return {};
   return restore_archived_tokens(slot, shard);
 }
 
@@ -177,6 +200,14 @@ void TokenRepair::mark_examined(const Token& token) {
     examined_tokens_.emplace(reference->name, token.deadline);
 }
 
+void TokenRepair::add_if_unarchived(Token token) {
+  if (!has_pattern_ || !token.scope || own_token_names_.contains(token.name) ||
+      logged_token_hashes_.contains(compute_checksum(token.name, token.deadline)))
+    return;
+  for (const std::uint64_t hash : token.scope->key_hashes) unresolved_keys_.add_hash(token, hash);
+  unarchived_tokens_.push_back(std::move(token));
+}
+
 void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
   // The request that an earlier import or restore has fenced may still arrive.
   if (token.scope && std::ranges::equal(token.scope->key_hashes,
@@ -184,13 +215,13 @@ void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
                                             client::make_fence_key(token.slot), token.version)}))
     return;
   const Coverage coverage = compute_coverage(token);
-  if (coverage == Coverage::kNone) return;
-  mark_examined(token);
+  if (coverage != Coverage::kNone) mark_examined(token);
   const bool is_archived = shard.read_database([&](store::Transaction& transaction) {
     const store::Key key = transaction.open_token(token.slot, token.name);
     return key.exists() && key.get_deadline() == token.deadline;
   });
   if (is_archived) return;
+  if (coverage == Coverage::kNone) return add_if_unarchived(std::move(token));
   if (coverage == Coverage::kUnknown) {
     ++counts_.unscoped_count;
     return;
@@ -244,6 +275,15 @@ Status TokenRepair::invalidate_undone_tokens() {
 
 Status TokenRepair::finish() {
   const std::lock_guard lock(mutex_);
+  for (const Token& token : unarchived_tokens_) {
+    const auto is_unresolved = [&](std::uint64_t hash) {
+      return unresolved_keys_.has_hash(token, hash);
+    };
+    if (!token.scope || std::ranges::none_of(token.scope->key_hashes, is_unresolved)) continue;
+    mark_examined(token);
+    ++counts_.invalidated_count;
+    KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/true));
+  }
   if (selector_) KEELKV_RETURN_IF_ERROR(invalidate_concurrent_tokens());
   for (const Token& token : later_tokens_) {
     const Coverage coverage = compute_coverage(token);

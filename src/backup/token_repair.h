@@ -25,6 +25,8 @@ class TokenRepair {
   // A token has only hashes of its keys, so this must name every selected key that the archived
   // state lacks, unless the selector is for a hash tag.
   void add_selected_key(std::string_view name);
+  // The archive has the write of this token, so add_selected_key() gets its selected keys.
+  void add_logged_token(std::string_view name, UnixMilliseconds deadline);
   // Call this before any key of `slot` is restored from `shard`, so that the token of a write that
   // survives the repair is never removed.
   Status examine_slot(Slot slot, RebuiltShard& shard);
@@ -38,6 +40,9 @@ class TokenRepair {
   bool needs_surviving_keys() const { return !covers_all_keys_ && !later_tokens_.empty(); }
   // The repair leaves this selected key as it is, although the archived state lacks it.
   void add_surviving_key(std::string_view name);
+  // A pattern may match any key of an unarchived write, until the name of that key is found.
+  bool has_unresolved_keys();
+  void resolve_key(std::string_view name);
   // Call this before keys are deleted, because a repeated repair may not find their tokens.
   Status invalidate_undone_tokens();
   // Call this after the last key is overwritten.
@@ -68,6 +73,8 @@ class TokenRepair {
     bool has_hash(const Token& token, std::uint64_t hash) const {
       return hashes_.contains(qualify_hash(token.slot, hash));
     }
+    void remove_key(std::string_view name);
+    bool is_empty() const { return hashes_.empty(); }
     bool has_key(std::string_view name, std::uint8_t version) const;
 
    private:
@@ -81,6 +88,7 @@ class TokenRepair {
   bool is_key_of_later_token(std::string_view name) const;
   Coverage compute_coverage(const Token& token) const;
   void mark_examined(const Token& token);
+  void add_if_unarchived(Token token);
   void examine_token(Token token, RebuiltShard& shard);
   Status restore_archived_tokens(Slot slot, RebuiltShard& shard);
   Status invalidate_concurrent_tokens();
@@ -89,6 +97,7 @@ class TokenRepair {
 
   const std::optional<KeySelector> selector_;
   const std::optional<std::string_view> selected_tag_;
+  const bool has_pattern_;
   // This is true if the whole archive is restored into a cluster without keys.
   bool covers_all_keys_ = false;
   SlotSet slots_with_tokens_ = ~SlotSet();
@@ -102,6 +111,12 @@ class TokenRepair {
   // The archived state lacks these tokens of selected keys.
   std::vector<Token> later_tokens_;
   KeyHashes keys_of_later_tokens_;
+  // This only bounds the next set. With a wrong clock, more tokens need their keys resolved.
+  const UnixMilliseconds min_live_deadline_ = get_unix_milliseconds();
+  absl::flat_hash_set<std::uint64_t> logged_token_hashes_;
+  // The archive lacks the writes of these tokens, and no key of theirs is known to be selected.
+  std::vector<Token> unarchived_tokens_;
+  KeyHashes unresolved_keys_;
   // These are the names and deadlines of the tokens that preceded the repair of their keys.
   std::set<std::pair<std::string, UnixMilliseconds>> examined_tokens_;
   absl::flat_hash_set<std::string> own_token_names_;

@@ -295,6 +295,9 @@ void add_restore_command(CLI::App& application) {
   arguments->selector.add_to(command);
   command.add_flag("--keep-new-keys", arguments->options.keeps_new_keys,
                    "Do not delete the selected keys that did not exist at --time");
+  command.add_flag(
+      "--allow-later-writes", arguments->options.allows_later_writes,
+      "Include the writes whose wrong timestamps do not show whether they precede --time");
   command.add_flag("--check", arguments->only_checks,
                    "Run the restore's commands in this process instead of on a cluster");
   command

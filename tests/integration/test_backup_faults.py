@@ -137,6 +137,20 @@ def test_released_archive_with_a_wrong_timestamp_loses_nothing(cluster, director
     assert count_keys(cluster) == 301
 
 
+def test_time_that_may_precede_a_write_with_a_wrong_timestamp_is_refused(directory, archive):
+    def check_restore(time_text, *options):
+        return run_tool("restore", *archive, "--check", "--time", time_text, *options, check=False)
+
+    extract_released_archive("wrong-timestamp", directory)
+    changes = run_tool("backup", "history", *archive, "--match", "*").stdout.splitlines()
+    uncertain_time = changes[201].split()[0]
+    refusal = check_restore(uncertain_time)
+    assert refusal.returncode == 1
+    certain_time = refusal.stderr.partition("exclude them with --time ")[2].partition(",")[0]
+    assert "has 200 keys" in check_restore(certain_time).stdout
+    assert "has 201 keys" in check_restore(uncertain_time, "--allow-later-writes").stdout
+
+
 def test_released_archive_with_a_gap_and_a_removed_shard_is_restored(directory, archive):
     """Its file `key-counts` has times at which the release restored it, and the results."""
     extract_released_archive("gap-and-resharding", directory)

@@ -317,6 +317,30 @@ def test_token_of_a_key_that_was_created_and_deleted_is_removed(cluster, archive
         ]
 
 
+def test_pattern_repair_keeps_the_tokens_of_other_keys_that_it_can_name(cluster, archive):
+    archived_pop = ("IDEMPOTENT", "{q}a", "LPOP", "{q}:absent")
+    unarchived_requests = [
+        ("IDEMPOTENT", "{q}b", "DEL", "{q}:in-snapshot"),
+        ("IDEMPOTENT", "{q}c", "DEL", "{q}:in-log"),
+        make_payment("{q}d", "{q}:in-cluster"),
+    ]
+    payment = make_payment("{p}a", "{p}:reward")
+    execute_all(cluster, ("SET", "{q}:in-snapshot", 1))
+    cluster.run_cluster("snapshot")
+    run_backup_once(cluster, archive)
+    repair_time = record_time()
+    execute_all(cluster, ("SET", "{q}:in-log", 1), archived_pop)
+    run_backup_once(cluster, archive)
+    execute_all(cluster, *unarchived_requests, payment, ("DEL", "{p}:reward"))
+    assert (
+        "invalidated 1 " in repair_keys(archive, cluster, repair_time, "--match", "*:reward").stdout
+    )
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute_pipeline([archived_pop, *unarchived_requests]) == [None, 1, 1, 100]
+        with pytest.raises(ReplyError, match="a repair has undone"):
+            primary.execute(*payment)
+
+
 def test_token_of_a_script_follows_its_key_in_another_slot(start_cluster, archive):
     cluster, new_cluster = start_cluster(), start_cluster()
     payment = ("IDEMPOTENT", "{p}a", "EVAL", "return redis.call('INCRBY', '{q}:gold', 100)", 0)

@@ -9,8 +9,6 @@ The control archives the two writes.
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 
-KNOWN_ISSUE = "a pattern cannot select the token of a key that only unarchived writes have named"
-
 PAYMENT = ("IDEMPOTENT", "{p}:match-1", "INCRBY", "{p}:reward", 100)
 
 

@@ -170,8 +170,10 @@ class CheckedBackup {
           keys[name] = key.get_string();
       }
     };
-    const Result<RestoreSummary> summary = restore_cluster(
-        archive_, {.time = time, .open_target = [&] { return make_dry_run_target(collect_keys); }});
+    const Result<RestoreSummary> summary =
+        restore_cluster(archive_, {.time = time,
+                                   .open_target = [&] { return make_dry_run_target(collect_keys); },
+                                   .allows_later_writes = has_wrong_timestamps_});
     if (!summary) {
       return report_violation("the restore to {} fails: {}", time.value_or(0),
                               summary.error().message);

@@ -1,0 +1,15 @@
+# A restore included later writes with exit status 0
+
+**Found by** a model review of the documented limits.
+
+**Symptom.** If the last writes before the cut had evidently wrong timestamps, a restore included them with a warning, although they could follow `--time`.
+
+**Cause.** The archive does not show when they were sent, and either choice can be wrong ([backup-restorable-times.md](backup-restorable-times.md)).
+
+**Fix.** The restore refuses before its first write, and prints the time that excludes them. `--allow-later-writes` includes them. Without `--time` they are included, because nothing was to be excluded. A timestamp up to 60 s before its object's window counts as right: a stalled primary delivers such entries, and a refusal would follow every stall.
+
+**Test.** `test_time_that_may_precede_a_write_with_a_wrong_timestamp_is_refused`. The model test passes the option for its seeds with wrong timestamps, for which it has always accepted later writes.
+
+**Cost.** Such a time needs a decision of the operator.
+
+**Two related limits have no fix.** A time whose only copy of an object is damaged cannot be restored. A log cannot wait without limit for a backup that has stopped, because its disk would fill; any timeout leaves a gap at some point. `backup status` reports both, and `restore` refuses those times.
