@@ -172,6 +172,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
 - [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
 - [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
+- [cutover-late-rollback.md](cutover-late-rollback.md): A failed cutover ended the pause of a successful one.
 - [cutover-repeat.md](cutover-repeat.md): A repeated cutover skipped its checks.
 - [cutover-unlisted-nodes.md](cutover-unlisted-nodes.md): A cutover missed nodes of the source that could accept writes.
 - [data-node-of-earlier-cluster.md](data-node-of-earlier-cluster.md): A data node of an earlier cluster stopped every log node.
@@ -204,6 +205,8 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [glide-default-timeout.md](glide-default-timeout.md): GLIDE's default timeout expires in some failovers (open).
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
+- [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
+- [import-drops-producer-state.md](import-drops-producer-state.md): An import drops the IDMP state of a stream.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
@@ -248,6 +251,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
+- [restore-includes-later-writes.md](restore-includes-later-writes.md): A restore included later writes with exit status 0.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.

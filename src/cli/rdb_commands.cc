@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "backup/dry_run_target.h"
 #include "cli/migration_options.h"
 #include "cli/subcommands.h"
 #include "migration/live_import.h"
@@ -60,18 +61,26 @@ Status read_files(const ImportArguments& arguments, const transfer::ParallelRead
 Status check_files(const ImportArguments& arguments) {
   ProgressPrinter progress;
   std::uint64_t key_count = 0;
-  std::uint64_t library_count = 0;
+  std::vector<std::string> libraries;
   transfer::ParallelReadOptions options{.database = arguments.migration.database};
   options.process_keys = [](std::size_t, std::span<rdb::EncodedKey> keys) {
     return transfer::check_keys(keys);
   };
-  options.process_library = [&](std::string_view) {
-    ++library_count;
+  options.process_library = [&](std::string_view source) {
+    libraries.emplace_back(source);
     return Status();
   };
   options.report_batch = [&](std::size_t count) { progress.report_count(key_count += count); };
   KEELKV_RETURN_IF_ERROR(read_files(arguments, options));
-  fmt::print("Checked {} keys and {} function libraries.\n", key_count, library_count);
+  transfer::ClusterImporter dry_run(backup::make_dry_run_target());
+  for (const std::string& source : libraries) {
+    const Status status = dry_run.add_function_library(source);
+    if (status) continue;
+    return make_error(status.error().code, "function library {:?}: {}",
+                      source.substr(0, std::min<std::size_t>(source.find('\n'), 200)),
+                      status.error().message);
+  }
+  fmt::print("Checked {} keys and {} function libraries.\n", key_count, libraries.size());
   return {};
 }
 

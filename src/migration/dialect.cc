@@ -3,8 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 
+#include "base/logging.h"
 #include "commands/argument_parsing.h"
 
 namespace keelkv::migration {
@@ -47,6 +49,12 @@ Conversion convert_stream_trimming(Command command) {
   for (std::size_t index = 2; index < command.size();) {
     const std::string& option = command[index];
     if (is_any_keyword(option, {"delref", "acked"})) return std::nullopt;
+    static std::atomic_flag has_reported_producer;
+    if (is_any_keyword(option, {"idmp", "idmpauto"}) && !has_reported_producer.test_and_set()) {
+      log_warning(
+          "streams such as {:?} lose their IDMP state, because KeelKV refuses XADD with IDMP",
+          command[1].substr(0, 200));
+    }
     if (is_keyword(option, "keepref")) {
       erase_arguments(command, index, 1);
     } else if (is_any_keyword(option, {"limit", "idmpauto"})) {

@@ -157,10 +157,12 @@ void read_group(Decoder& decoder, Type type, store::StreamWriter& stream) {
 }
 
 // Redis's recent producer IDs, for the IDMP options of XADD, which KeelKV does not have.
-void skip_producer_state(Decoder& decoder) {
+// Returns whether there was a producer.
+bool skip_producer_state(Decoder& decoder) {
   decoder.read_length();
   decoder.read_length();
-  for (std::size_t producer_count = decoder.read_count(); producer_count > 0; --producer_count) {
+  const std::size_t producer_count = decoder.read_count();
+  for (std::size_t index = 0; index < producer_count; ++index) {
     decoder.read_string();
     for (std::size_t count = decoder.read_count(); count > 0; --count) {
       decoder.read_string();
@@ -169,6 +171,7 @@ void skip_producer_state(Decoder& decoder) {
   }
   decoder.read_length();
   decoder.read_length();
+  return producer_count > 0;
 }
 
 // Builds nodes whose shared fields are those of their first entry.
@@ -285,7 +288,7 @@ void write_groups(Encoder& encoder, const store::StreamReader& stream, bool incl
 
 }  // namespace
 
-store::SortedSet read_stream(Decoder& decoder, Type type) {
+StreamRecords read_stream(Decoder& decoder, Type type) {
   store::SortedSet records;
   store::StreamBuilder stream(records);
   StreamId last_id;
@@ -294,8 +297,8 @@ store::SortedSet read_stream(Decoder& decoder, Type type) {
   read_metadata(decoder, type, stream, last_id);
   for (std::size_t count = decoder.read_count(); count > 0; --count)
     read_group(decoder, type, stream);
-  if (type >= Type::kRedisStream4) skip_producer_state(decoder);
-  return records;
+  const bool has_producers = type >= Type::kRedisStream4 && skip_producer_state(decoder);
+  return {std::move(records), has_producers};
 }
 
 bool write_stream(Encoder& encoder, const store::StreamReader& stream) {

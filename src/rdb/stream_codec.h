@@ -1,13 +1,13 @@
 // The RDB encoding of a stream: nodes of entries, metadata, then consumer groups.
 #pragma once
 
-#include "rdb/primitives.h"
+#include "rdb/value.h"
 #include "store/types/stream.h"
 
 namespace keelkv::rdb {
 
 // Returns the stream's records. Throws FormatError.
-store::SortedSet read_stream(Decoder& decoder, Type type);
+StreamRecords read_stream(Decoder& decoder, Type type);
 
 // These write Type::kStream3, without the type.
 // write_stream() returns ListpackBuilder::has_ambiguous_size() of any of its nodes.

@@ -24,6 +24,8 @@ namespace keelkv::rdb {
 
 struct StreamRecords {
   store::SortedSet records;
+  // The encoding had IDs of idempotent producers, which `records` lacks.
+  bool has_dropped_producers = false;
 };
 
 using Value = std::variant<std::string, store::List, store::Set, store::SortedSet, store::Hash,

@@ -300,7 +300,7 @@ Value read_value(Decoder& decoder, Type type, int version, const HashTemplates& 
       case Type::kStream3:
       case Type::kRedisStream4:
       case Type::kRedisStream5:
-        return StreamRecords{read_stream(decoder, type)};
+        return read_stream(decoder, type);
       case Type::kEarlyModule:
       case Type::kModule:
         throw_module_error(decoder);

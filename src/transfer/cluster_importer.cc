@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "base/logging.h"
 #include "base/overloaded.h"
 #include "base/slot_tags.h"
 #include "base/types.h"
@@ -249,6 +250,11 @@ Status ClusterImporter::add_key(rdb::EncodedKey& key) {
                                    : Status();
   }
   KEELKV_RETURN_IF_ERROR(key.decode_value());
+  const auto* stream = std::get_if<rdb::StreamRecords>(key.value.get());
+  if (stream != nullptr && stream->has_dropped_producers) {
+    log_warning("stream {:?} loses its IDMP state, because KeelKV refuses XADD with IDMP",
+                key.name.substr(0, 200));
+  }
   return add_key(key.name, rdb::make_view(*key.value), key.deadline);
 }
 
@@ -261,10 +267,18 @@ Status ClusterImporter::add_key(const store::Key& key) {
 Status ClusterImporter::add_key(std::string_view name, const rdb::ValueView& value,
                                 std::optional<UnixMilliseconds> deadline) {
   const std::optional<UnixMilliseconds> final_deadline = find_final_deadline(value, deadline);
-  if (!count_key(final_deadline)) return {};
+  const bool is_large = get_memory_bytes(value) > kMaxRestoredMemoryBytes;
+  if (!count_key(final_deadline)) {
+    if (!is_large) return {};
+    // This deletes the part that a killed import had built before the key expired.
+    return target_->retry_while_unavailable([&]() -> Status {
+      KEELKV_RETURN_IF_ERROR(
+          target_->claim_temporary_name(get_key_slot(name), make_temporary_prefix(name)));
+      return {};
+    });
+  }
   // RESTORE of an expired value would delete the key, and only the target's clock decides that.
-  if (get_memory_bytes(value) > kMaxRestoredMemoryBytes ||
-      (keeps_keys_of_expired_values_ && final_deadline)) {
+  if (is_large || (keeps_keys_of_expired_values_ && final_deadline)) {
     KEELKV_RETURN_IF_ERROR(finish());
     const Status status = add_key_by_rename(name, value, deadline);
     if (status) return {};

@@ -375,6 +375,33 @@ def test_repeated_import_deletes_the_temporary_key_of_a_killed_one(cluster, tmp_
         assert "token was already used" in str(refusal)
 
 
+def test_repeated_import_deletes_the_temporary_key_of_an_expired_value(cluster, tmp_path):
+    path = tmp_path / "input.rdb"
+    record = b"\0\5large\x80" + (2 << 20).to_bytes(4, "big") + bytes(2 << 20)
+    path.write_bytes(encode_file(record))
+    with KillingProxy(cluster.wait_for_primary()["address"]) as proxy:
+        proxy.process = subprocess.Popen(
+            [KEELKV, "import", "--address", proxy.seed_addresses[0], path]
+        )
+        assert proxy.process.wait() == -9
+    path.write_bytes(encode_file(b"\xfc" + (1000).to_bytes(8, "little") + record))
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("DBSIZE") == 1
+        run_keelkv("import", "--address", cluster.address, "--replace", path)
+        assert primary.execute("KEYS", "*") == []
+
+
+def test_invalid_library_is_refused_before_the_first_write(cluster, tmp_path):
+    path = tmp_path / "input.rdb"
+    sources = [b"#!lua name=a\nredis.register_function('f',function() end)", b"#!lua name=b\nif"]
+    path.write_bytes(encode_file(b"".join(b"\xf5%c%s" % (len(code), code) for code in sources)))
+    for options in (["--check"], ["--address", cluster.address]):
+        result = run_keelkv("import", *options, path, check=False)
+        assert result.returncode == 1 and "name=b" in result.stderr
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("FUNCTION", "LIST") == []
+
+
 def test_export_refuses_exactly_the_libraries_that_valkey_refuses(cluster, tmp_path):
     expressions = ["math.floor", "redis.call", "tostring(1)", "redis.LOG_NOTICE", "('x'):upper()"]
     expressions += ["function() return math.floor(1) end"]
