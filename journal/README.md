@@ -210,6 +210,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
+- [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
 - [keyless-script-on-replica.md](keyless-script-on-replica.md): Bug: a script without declared keys read stale keys on a replica.
 - [killed-import-leaves-keys.md](killed-import-leaves-keys.md): A killed import left temporary keys for good.
 - [large-slot-move-exceeds-memory.md](large-slot-move-exceeds-memory.md): The move of a large slot exceeded `max_memory`.

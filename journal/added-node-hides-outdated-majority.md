@@ -13,5 +13,7 @@ The first fix compared only names. A second model tester replaced a cut-off node
 **Cost.** Changes of users and settings get `UNCERTAIN` until those nodes return or are removed, even if most of the present nodes run. Settings are included because cut-off nodes would answer `CONFIG GET` with outdated values. One setting in the map, which release 0.3 preserves.
 
 **What remains.** Removed nodes that the operator leaves running, and that are a majority of their map, keep their users. Otherwise two destroyed nodes would block such changes for good.
+The cluster cannot tell those from running ones, and the running ones see the same as in an outage of the system log, during which they must serve.
+`documented/removed_nodes_keep_deleted_user` is an expected failure.
 
 **Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/documented/added_node_lets_cut_off_nodes_keep_deleted_user.py` with `changed_address_lets_cut_off_node_keep_deleted_user.py`.

@@ -6,10 +6,12 @@
 
 **Cause.** Each node derived the seed of its hash tables from its own file, and a cursor is a position in hash order.
 
-**Fix.** The controller records its seed in the cluster map's settings once it has a password and the cluster has version 3, and a node adopts that seed before it starts its first copy. The first fix did not wait for that version, and a second tester showed that a node then had another seed after a password change and a rollback to release 0.3. A cursor has no room for a fingerprint of the seed.
+**Fix.** The controller records its seed in the cluster map's settings once it has a password and the cluster has version 3, and a node adopts that seed before it starts its first copy. The first fix did not wait for that version, and a second tester showed that a node then had another seed after a password change and a rollback to release 0.3.
 
-A seed without a password is public, and recording it would let clients choose colliding keys for good. So the restart that gives a cluster its first password still changes the seed.
+A seed without a password is public, and recording it would let clients choose colliding keys for good. So the restart that gives a cluster its first password still changes the seed, and a scan across it missed 997 of 4,000 names.
+A cursor has no room for a fingerprint of the seed, but this change happens once, so one bit suffices. A controller without a password now records that in the map. A node that finds the entry and has a secret seed
+marks its cursors, and each side refuses the other's. Marking the cursors of the public seed would need no entry, but would change those of running clusters during an upgrade.
 
-**Tests.** `tests/regression/documented/password_change_makes_scan_skip_keys.py`.
+**Tests.** `tests/regression/documented/password_change_makes_scan_skip_keys.py` and `first_password_makes_scan_skip_keys.py`.
 
-**Cost.** One entry in the map. A later password no longer changes the seed.
+**Cost.** Two entries in the map. A later password no longer changes the seed.

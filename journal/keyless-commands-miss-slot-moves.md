@@ -22,13 +22,22 @@ The error is `ERR`, because go-redis would resend a `CLUSTERDOWN` to the same no
 
 ## Cost
 
-One error on each older connection after a move, also where the client had a current topology from another connection. A second model tester showed that redis-py, which stops
-at the first error, therefore fails once for each shard unless it reconnects: `tests/regression/topology/stock_flushall_fails_once_per_shard.py`, an expected failure.
-Letting only one shard refuse would cover an old topology, but not a slow client that has passed that shard before the move, so it was rejected.
+One error on each older connection after a move, also where the client had a current topology from another connection. That made redis-py
+[fail once for each shard](refusal-for-each-shard.md).
 
 ## What remains
 
-A connection that is opened after the move cannot be told from a client that means only that shard. `SCRIPT` and `FUNCTION` commands are not refused, because
+A connection that is opened after the move cannot be told from a client that means only that shard, or from one with a current topology: all send the same bytes,
+and no request names a topology. `documented/new_connection_with_old_topology_misses_keys` is an expected failure.
+
+| Reply to such a connection | Why it is no fix |
+|---|---|
+| Cover the slots that have left | A current client counts them twice, and a flush of one shard deletes another's keys. |
+| Refuse once on each connection | `redis-cli DBSIZE` never works again after a resharding. |
+| Refuse once for each host, or for some time | The second client of the host, or a later one, still misses keys. |
+| Give every shard new ports | Seeds and site addresses would change with each resharding. |
+
+`SCRIPT` and `FUNCTION` commands are not refused, because
 clients send `SCRIPT LOAD` by themselves and a repeated `FUNCTION LOAD` fails on the shards that have it.
 
 ## Tests

@@ -66,7 +66,7 @@ A model that wrote none of these edits read them, and ran nothing. Files that on
 
 | Edit | Verdict | Reason or action |
 |---|---|---|
-| The simulated control node waits for a user lease of 400 ms | Weaker in effect | The value is right, since the simulated workers already had that lease. But a reply now waits 450 ms for a missing node, and the unchanged `check_data_access` allows a revoked user one more lease after the reply. So only the test on real processes checks that a revocation holds at its reply. This is open. |
+| The simulated control node waits for a user lease of 400 ms | Weaker in effect | The value is right, since the simulated workers already had that lease. But a reply now waits 450 ms for a missing node, and the unchanged `check_data_access` allows a revoked user one more lease after the reply. The check now requires that a revocation holds from its reply on, unless a monotonic clock had a fault, and finds `bug_acknowledge_edit_within_user_lease`. |
 | `test_budgets.py` copies hashes of 28,000 fields instead of 26,000 | As strict | It requires an `OOM`, but all three copies could rightly fit. The assertions, including the peak memory, are unchanged. The failed run [had other possible causes](remote-reservations.md#results). |
 | `DarkSiteFaults` gains `bypass_member` | Stricter | The oracle, the bug list and the limit of 1,000 seeds are unchanged, and a disk is still lost only while all members vote. The tests that must pass get the fault too. Each seed has a new schedule, and each other fault has an eighth of the draws instead of a seventh. |
 | `TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater` adds a member on the local machine | As strict | There are still two clocks and the same assertions. The old setup had no quorum and expected the bug. A new test requires an unknown time there. |

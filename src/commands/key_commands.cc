@@ -142,19 +142,23 @@ void begin_keyspace_read(const CommandContext& context) {
 }
 
 // The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
-// after one could miss the keys that moved.
+// after one could miss the keys that moved. A replaced hash seed adds a constant to that count.
 void execute_scan(CommandContext& context) {
   constexpr std::uint64_t kStoreCursorCount = std::uint64_t{1} << store::kScanCursorBits;
+  constexpr std::uint64_t kGenerationCount = kScanCursorLimit / kStoreCursorCount;
   const std::uint64_t cursor = parse_scan_cursor(context.arguments[1]);
   const ScanOptions options = parse_scan_options(context.arguments.subspan(2), ValueType::kNone);
   const std::uint64_t generation =
-      read_shard_counter(context.transaction, ShardEvent::kSlotChange).count %
-      (kScanCursorLimit / kStoreCursorCount);
+      (read_shard_counter(context.transaction, ShardEvent::kSlotChange).count +
+       (is_hash_seed_replaced ? kGenerationCount / 2 : 0)) %
+      kGenerationCount;
   if (cursor == 0) begin_keyspace_read(context);
   if (cursor >= kScanCursorLimit) throw_error("ERR invalid cursor");
   if (cursor != 0 && cursor / kStoreCursorCount != generation &&
       !reach_injection_point("bug_continue_scan_after_slot_change")) {
-    throw_error("ERR invalid cursor: slots have moved during the scan; scan every shard again");
+    throw_error(
+        "ERR invalid cursor: slots have moved during the scan, or the cluster got its first "
+        "password; scan every shard again");
   }
   // The port on which the scan began may have been given to another shard.
   if (cursor != 0 &&

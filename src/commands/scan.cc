@@ -7,6 +7,9 @@
 namespace keelkv::commands {
 namespace {
 
+constexpr std::uint64_t kReplacedSeedBit = (UINT64_MAX >> store::kCursorZeroBitCount) + 1;
+static_assert(2 * kReplacedSeedBit <= kScanCursorLimit);
+
 // The names are in the order of ValueType.
 constexpr std::string_view kTypeNames[] = {"none", "string", "list",  "set",
                                            "zset", "hash",   "stream"};
@@ -25,6 +28,20 @@ std::uint64_t parse_scan_cursor(std::string_view argument) {
   const auto [end, error] = std::from_chars(argument.begin(), argument.end(), cursor);
   if (error != std::errc() || end != argument.end()) throw_error("ERR invalid cursor");
   return cursor;
+}
+
+std::uint64_t parse_table_cursor(std::string_view argument) {
+  const std::uint64_t cursor = parse_scan_cursor(argument);
+  const bool has_replaced_seed = cursor / kReplacedSeedBit == 1;
+  if (cursor != 0 && has_replaced_seed != is_hash_seed_replaced) {
+    throw_error(
+        "ERR invalid cursor: the cluster's first password has changed the order; scan again");
+  }
+  return has_replaced_seed ? cursor - kReplacedSeedBit : cursor;
+}
+
+std::uint64_t make_table_cursor(std::uint64_t position) {
+  return position != 0 && is_hash_seed_replaced ? position + kReplacedSeedBit : position;
 }
 
 ScanOptions parse_scan_options(Arguments options, ValueType scanned_type) {

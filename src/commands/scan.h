@@ -32,7 +32,16 @@ struct ScanOptions {
   }
 };
 
+// This is true if the hash seed has replaced that of a cluster without a password. Cursors then
+// differ from those of the former seed, which has another order. It is set before the first scan.
+inline bool is_hash_seed_replaced = false;
+
 std::uint64_t parse_scan_cursor(std::string_view argument);
+
+// These convert between a position in one hash table and its cursor. The first throws a
+// CommandError for a cursor of another hash seed.
+std::uint64_t parse_table_cursor(std::string_view argument);
+std::uint64_t make_table_cursor(std::uint64_t position);
 
 // `options` are the arguments after the cursor. `scanned_type` is kNone for the keyspace.
 ScanOptions parse_scan_options(Arguments options, ValueType scanned_type);
@@ -45,7 +54,7 @@ void insert_scan_header(resp::ReplyWriter& reply, std::size_t position, std::uin
 // of an existing key, adds their number to `element_count` and returns the next cursor.
 template <typename Scanner>
 void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
-  std::uint64_t cursor = parse_scan_cursor(context.arguments[2]) << store::kCursorZeroBitCount;
+  std::uint64_t cursor = parse_table_cursor(context.arguments[2]) << store::kCursorZeroBitCount;
   const Key key = open_first_key(context, type);
   const std::size_t position = context.reply.get_position();
   std::size_t element_count = 0;
@@ -59,7 +68,8 @@ void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
   } else {
     cursor = 0;
   }
-  insert_scan_header(context.reply, position, cursor >> store::kCursorZeroBitCount, element_count);
+  insert_scan_header(context.reply, position,
+                     make_table_cursor(cursor >> store::kCursorZeroBitCount), element_count);
 }
 
 // Returns the slot of every key that matches the glob `pattern`, if a literal hash tag fixes it.

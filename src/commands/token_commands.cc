@@ -19,10 +19,10 @@ void execute_tokenscan(CommandContext& context) {
   std::vector<store::Entry*> tokens;
   const std::uint64_t cursor =
       store::KeyspaceReader(context.transaction)
-          .scan_tokens(get_key_slot(context.arguments[1]), parse_scan_cursor(context.arguments[2]),
+          .scan_tokens(get_key_slot(context.arguments[1]), parse_table_cursor(context.arguments[2]),
                        kTokensPerPage, tokens);
   context.reply.write_array_header(2);
-  context.reply.write_bulk_string(std::to_string(cursor));
+  context.reply.write_bulk_string(std::to_string(make_table_cursor(cursor)));
   context.reply.write_array_header((has_details ? 4 : 2) * tokens.size());
   for (const store::Entry* token : tokens) {
     const TokenValue value = TokenValue::decode(token->get_string());

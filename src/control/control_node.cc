@@ -18,6 +18,7 @@ using config::NodeRole;
 constexpr Duration kMinUpdateInterval = 3ms;
 constexpr std::uint64_t kMaxSystemLogBytes = 4 * kMiB;
 constexpr Duration kRefreshTimeout = 250ms;
+constexpr Duration kFanOutQueryTimeout = 1s;
 
 log::LogClientOptions make_client_options(const config::LogSettings& settings,
                                           const config::NodeConfiguration& self) {
@@ -259,6 +260,36 @@ void ControlNode::refresh_view(std::function<void()> callback) {
   for (const NodeRecord& node : nodes) {
     refresh_node(node.name, count_reply);
   }
+}
+
+void ControlNode::confirm_fan_out(const FanOutQuery& query,
+                                  const std::function<void(bool)>& callback) {
+  if (topology_->cluster_version < ClusterVersion::k3 || topology_->shards.empty())
+    return callback(false);
+  const std::vector<CopyAddress> copies = topology_->shards.front().copies;
+  if (!std::ranges::all_of(copies, &CopyAddress::is_reachable)) return callback(false);
+  struct Answers {
+    std::size_t pending_count = 0;
+    std::uint64_t fan_out_count = 0;
+    bool has_error = false;
+  };
+  const auto answers = std::make_shared<Answers>(copies.size());
+  const auto record_answer = [answers, callback](const Result<RequestResult>& result) {
+    answers->has_error |= !result;
+    if (result) answers->fan_out_count += result->change_count;
+    if (--answers->pending_count == 0) callback(!answers->has_error && answers->fan_out_count > 0);
+  };
+  for (const CopyAddress& copy : copies) {
+    send_request(copy.node_name, query, kFanOutQueryTimeout, record_answer);
+  }
+}
+
+Result<RequestResult> ControlNode::answer_fan_out_query(const FanOutQuery& query) {
+  if (const std::optional<std::size_t> count = host_.count_informed_fan_outs(query)) {
+    return RequestResult{.change_count = *count};
+  }
+  return make_error(ErrorCode::kUnavailable, "a client at {} was not told of move {}",
+                    query.client_host, query.move_id);
 }
 
 bool ControlNode::is_map_confirmed() const {

@@ -51,6 +51,9 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
 
   void wait_for_replicas(ReplicaWait wait) { replica_waiter_.add_wait(std::move(wait)); }
 
+  // See ControlPlane::confirm_fan_out().
+  void confirm_fan_out(const FanOutQuery& query, const std::function<void(bool)>& callback);
+
   // See SystemShard.
   void submit_request(const ControllerRequest& request, const RequestCallback& callback) {
     system_shard_.submit_request(request, callback);
@@ -73,6 +76,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void handle_system_log_change() override;
   void publish_map(std::function<void()> callback) override;
   void publish_confirmation(MonotonicTime time) override;
+  Result<RequestResult> answer_fan_out_query(const FanOutQuery& query) override;
 
   void set_link_monitored(const std::string& node, bool is_monitored) override {
     peers_.set_link_monitored(node, is_monitored);

@@ -58,6 +58,10 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::confirm_map, timeout, std::move(callback));
   }
 
+  void confirm_fan_out(const FanOutQuery& query, std::function<void(bool)> callback) override {
+    post(&ControlNode::confirm_fan_out, query, std::move(callback));
+  }
+
   void wait_for_replicas(ReplicaWait wait) override {
     post(&ControlNode::wait_for_replicas, std::move(wait));
   }

@@ -29,6 +29,8 @@ class Shard;
 
 namespace keelkv::control {
 
+struct FanOutQuery;
+
 // Pub/Sub messages are dropped while a queue on their way has this size.
 inline std::size_t get_max_message_queue_bytes(const config::NodeConfiguration& node) {
   return std::max<std::size_t>(node.max_memory_bytes / 100, 4 * kMiB);
@@ -54,6 +56,9 @@ class DataNodeHost {
   virtual void apply_confirmation(MonotonicTime time) = 0;
 
   virtual const SharedStatePolicy& get_shared_state_policy() const = 0;
+
+  // See server::FanOutRegistry.
+  virtual std::optional<std::size_t> count_informed_fan_outs(const FanOutQuery& query) = 0;
 
   // See io::get_earliest_expiry_time().
   virtual UnixMilliseconds get_certificate_expiry_time() const = 0;
@@ -110,6 +115,10 @@ class ControlPlane {
   // Calls `callback` with true after a DataNodeHost::apply_confirmation for a time after this call,
   // or with false if that takes longer than `timeout`.
   virtual void confirm_topology(Duration timeout, std::function<void(bool)> callback) = 0;
+
+  // Calls `callback` with true if every node of the first shard has a count for `query`, and one
+  // count is positive.
+  virtual void confirm_fan_out(const FanOutQuery& query, std::function<void(bool)> callback) = 0;
 
   virtual void wait_for_replicas(ReplicaWait wait) = 0;
 

@@ -78,7 +78,15 @@ struct PublishMap {
 // Asks how far the receiver has applied the system log.
 struct MapPositionQuery {};
 
-using PeerRequest = std::variant<PublishMap, MapPositionQuery, ControllerRequest>;
+// Asks for DataNodeHost::count_informed_fan_outs(), which the answer has as `change_count`. It
+// needs ClusterVersion::k3.
+struct FanOutQuery {
+  std::string client_host;
+  std::string command;
+  std::uint64_t move_id = 0;
+};
+
+using PeerRequest = std::variant<PublishMap, MapPositionQuery, ControllerRequest, FanOutQuery>;
 
 struct RequestResult {
   // A MapPositionQuery gets both. A ControllerRequest gets the LSN of the record that it committed.

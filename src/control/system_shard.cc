@@ -56,7 +56,10 @@ void SystemShard::handle_request(PeerRequest request, RequestCallback callback) 
     callback(
         make_error(ErrorCode::kCancelled, "node {} is not the controller", options_.node_name));
   };
-  std::visit(Overloaded{publish, report_position, execute}, request);
+  const auto count_fan_outs = [&](const FanOutQuery& query) {
+    callback(host_.answer_fan_out_query(query));
+  };
+  std::visit(Overloaded{publish, report_position, execute, count_fan_outs}, request);
 }
 
 void SystemShard::schedule_planning() {
@@ -147,7 +150,10 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
       // Such a majority could go on confirming its outdated map; see MapConfirmer.
       if (!may_confirm_outdated_map(log_.get_map(), *missing_nodes) ||
           reach_injection_point("bug_acknowledge_edit_on_minority")) {
-        if (missing_nodes->empty() || !changes_users) return callback(result);
+        if (missing_nodes->empty() || !changes_users ||
+            reach_injection_point("bug_acknowledge_edit_within_user_lease")) {
+          return callback(result);
+        }
         return waiter_.wait_until([] { return false; }, lease_end, [=](bool) { callback(result); });
       }
       callback(

@@ -31,6 +31,10 @@ class SystemShardHost {
   virtual void publish_map(std::function<void()> callback) = 0;
   // Passes the map to the workers, and then tells them that it was current at `time`.
   virtual void publish_confirmation(MonotonicTime time) = 0;
+
+  virtual Result<RequestResult> answer_fan_out_query(const FanOutQuery& /*query*/) {
+    return RequestResult();
+  }
 };
 
 }  // namespace keelkv::control

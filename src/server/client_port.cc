@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/logging.h"
+#include "control/messages.h"
 #include "server/worker_offload_thread.h"
 
 namespace keelkv::server {
@@ -26,7 +27,8 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .reads_committed_version = node.configuration.server.read_committed_version,
           .offers_early_replies = node.configuration.server.early_replies,
           .offload_thread = &offload_thread,
-          .memory_budget = &node.memory_budget};
+          .memory_budget = &node.memory_budget,
+          .fan_outs = &node.fan_outs};
 }
 
 bool has_revoked_monitor(const Session& session) {
@@ -151,6 +153,15 @@ void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
   get_node().control_plane->confirm_topology(
       timeout, [post = worker_.make_session_poster(index_, client_id)](bool is_confirmed) {
         post([is_confirmed](Session& session) { session.handle_confirmation(is_confirmed); });
+      });
+}
+
+void ClientPort::confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
+                                 shard::MoveId move_id) {
+  get_node().control_plane->confirm_fan_out(
+      {key.client_host, key.command, move_id},
+      [post = worker_.make_session_poster(index_, client_id), move_id](bool is_confirmed) {
+        post([=](Session& session) { session.handle_fan_out_confirmation(move_id, is_confirmed); });
       });
 }
 

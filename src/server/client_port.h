@@ -95,6 +95,8 @@ class ClientPort final : public PortExecutor {
   Link* find_link(const std::string& node_name) override;
   std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
   void confirm_users(std::uint64_t client_id, Duration timeout) override;
+  void confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
+                       shard::MoveId move_id) override;
 
   void apply_users();
   void apply_settings();

@@ -11,7 +11,9 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/logging.h"
+#include "commands/scan.h"
 #include "config/peer_context.h"
+#include "control/messages.h"
 #include "io/cores.h"
 #include "io/memory_holder.h"
 #include "io/reservation_client.h"
@@ -194,6 +196,11 @@ class DataNode final : public control::DataNodeHost {
 
   const control::SharedStatePolicy& get_shared_state_policy() const override { return editor_; }
 
+  std::optional<std::size_t> count_informed_fan_outs(const control::FanOutQuery& query) override {
+    return node_.fan_outs.count_informed_fan_outs({query.client_host, query.command}, query.move_id,
+                                                  MonotonicClock::now());
+  }
+
   UnixMilliseconds get_certificate_expiry_time() const override {
     return io::get_earliest_expiry_time({node_.client_tls.get(), node_.peer_context.tls.get()});
   }
@@ -268,13 +275,14 @@ class DataNode final : public control::DataNodeHost {
     has_had_copy_ = !topology.local_copies.empty();
     const std::optional<std::uint64_t> seed = find_hash_seed(topology.settings);
     if (seed && *seed != store::key_hash_seed) store::key_hash_seed = *seed;
+    commands::is_hash_seed_replaced =
+        has_used_public_hash_seed(topology.settings) && (seed || !node_.password.empty());
   }
 
   NodeContext& node_;
   const UserCodec user_codec_{node_.commands, node_.password};
-  // A seed that is derived without a password is no secret, and must not outlast that state.
-  const SharedStateEditor editor_{
-      user_codec_, node_.password.empty() ? std::nullopt : std::optional(store::key_hash_seed)};
+  const SharedStateEditor editor_{user_codec_,
+                                  HashSeed{store::key_hash_seed, !node_.password.empty()}};
   bool has_had_copy_ = false;
   SharedState state_;  // Belongs to the control thread.
   PortPlacement placement_;

@@ -15,6 +15,7 @@
 #include "io/peer_channel.h"
 #include "io/thread_pool.h"
 #include "log/client/lease_table.h"
+#include "server/fan_out_registry.h"
 
 namespace keelkv::io {
 class ReservationClient;
@@ -51,6 +52,7 @@ struct NodeContext {
   std::vector<Worker*> workers = {};
   std::vector<ConnectionExchange*> exchanges = {};  // The vector is indexed by worker.
   std::shared_ptr<SnapshotContext> snapshots;
+  FanOutRegistry fan_outs = {};
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
   store::CompressionContext compression{
       .idle_duration = configuration.server.compress_after,

@@ -11,8 +11,9 @@
 namespace keelkv::server {
 namespace {
 
-// This entry of the settings table needs ClusterVersion::k3, because release 0.3 would ignore it.
+// These entries of the settings table need ClusterVersion::k3, because release 0.3 ignores them.
 constexpr std::string_view kHashSeedKey = "hash-seed";
+constexpr std::string_view kPublicHashSeedKey = "used-public-hash-seed";
 
 using commands::Arguments;
 using control::EditSharedState;
@@ -103,6 +104,10 @@ std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings
   return seed ? std::optional(*seed) : std::nullopt;
 }
 
+bool has_used_public_hash_seed(const control::SharedTable& settings) {
+  return settings.contains(kPublicHashSeedKey);
+}
+
 control::Requester make_requester(const User& user, const commands::CommandSpec& spec) {
   return {
       .user_name = user.get_name(), .user_id = user.get_id(), .command = std::string(spec.name)};
@@ -174,7 +179,12 @@ Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
 Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) const {
   if (!hash_seed_ || map.get_version() < ClusterVersion::k3 || map.settings.contains(kHashSeedKey))
     return {};
-  return {{SharedTableId::kSettings, std::string(kHashSeedKey), encode(*hash_seed_)}};
+  // A seed that is no secret must not outlast the cluster's first password.
+  if (hash_seed_->is_secret) {
+    return {{SharedTableId::kSettings, std::string(kHashSeedKey), encode(hash_seed_->value)}};
+  }
+  if (has_used_public_hash_seed(map.settings)) return {};
+  return {{SharedTableId::kSettings, std::string(kPublicHashSeedKey), "1"}};
 }
 
 Result<Entries> SharedStateEditor::plan_edit(const control::ClusterMap& map, Lsn map_lsn,

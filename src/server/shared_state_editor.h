@@ -16,11 +16,18 @@ Result<control::EditSharedState> make_set_parameters_edit(commands::Arguments ar
 
 // Returns the seed of all hash tables, if the cluster has recorded one.
 std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings);
+// Returns whether the cluster has run without a password before it recorded a seed.
+bool has_used_public_hash_seed(const control::SharedTable& settings);
+
+struct HashSeed {
+  std::uint64_t value = 0;
+  bool is_secret = false;  // It is derived from a password.
+};
 
 class SharedStateEditor final : public control::SharedStatePolicy {
  public:
   // `codec` must outlive this object. `hash_seed` becomes that of a cluster that has none yet.
-  explicit SharedStateEditor(const UserCodec& codec, std::optional<std::uint64_t> hash_seed = {})
+  explicit SharedStateEditor(const UserCodec& codec, std::optional<HashSeed> hash_seed = {})
       : codec_(codec), hash_seed_(hash_seed) {}
 
   Status authorize_request(const control::ClusterMap& map,
@@ -33,7 +40,7 @@ class SharedStateEditor final : public control::SharedStatePolicy {
 
  private:
   const UserCodec& codec_;
-  const std::optional<std::uint64_t> hash_seed_;
+  const std::optional<HashSeed> hash_seed_;
 };
 
 }  // namespace keelkv::server

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, find_key_in_slots, wait_until
-from harness.client_sites import get_site_addresses
+from harness.client_sites import find_gateway, get_site_addresses
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 KEYS = [f"key{index}" for index in range(2000)]
@@ -170,6 +170,43 @@ def test_older_connection_is_told_once_that_slots_have_moved(cluster):
             connection.execute(*command)
         informed.execute("CLUSTER", "SLOTS")
         assert informed.execute("DBSIZE") == 0
+
+
+@pytest.mark.parametrize("closes_first_connection", [False, True])
+def test_only_the_first_shard_refuses_unless_a_slow_client_has_passed_it(
+    start_cluster, closes_first_connection
+):
+    cluster = start_cluster(shard_count=2)
+    cluster.wait_until_replicated()
+
+    def expect_refusal(connection, *command):
+        with pytest.raises(ReplyError, match="slots have moved since this connection"):
+            connection.execute(*command)
+
+    with contextlib.ExitStack() as stack:
+        slow, counting, flushing, stale = (
+            [
+                stack.enter_context(Connection(find_gateway(cluster, site, slot)))
+                for slot in (0, 16383)
+            ]
+            for site in "abbb"
+        )
+        slow[0].execute("DBSIZE")
+        flushing[0].execute("FLUSHALL")
+        if closes_first_connection:
+            slow[0].close()
+        cluster.run_cluster("reshard", "--shards", 3)
+        # The repetition returns only when the node of site b has the final map.
+        stale[0].execute("KEELKV", "RESHARD", 3)
+        cluster.wait_until_replicated()
+
+        expect_refusal(flushing[0], "FLUSHALL")
+        assert [connection.execute("FLUSHALL") for connection in flushing] == ["OK", "OK"]
+
+        expect_refusal(counting[0], "DBSIZE")
+        counting[0].execute("DBSIZE")
+        expect_refusal(slow[1], "DBSIZE")
+        expect_refusal(stale[1], "KEYS", "*")
 
 
 SERVED_KEY = find_key_in_slots(range(0, 512))

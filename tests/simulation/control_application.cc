@@ -39,6 +39,8 @@ struct SharedStateRun {
   SimulatedControlNode::Registry registry = {};
   // This is the last change of users or settings that got a success reply.
   Lsn acknowledged_lsn = 0;
+  // This is the last such change of users during which the replying node's clock had no fault.
+  Lsn revocation_lsn = 0;
   // For each node, the value of `acknowledged_lsn` from each time on, by that node's clock.
   std::map<std::string, std::map<MonotonicTime, Lsn>> acknowledged_lsns = {};
   std::map<std::string, std::vector<std::string>> passwords_by_user = {};
@@ -241,7 +243,8 @@ class SimulatedClient {
     creation_count_ = state->creation_counts.at(name);
   }
 
-  // A revocation takes effect within one lease, by this node's clock.
+  // A revocation holds from its reply on. After a fault of a monotonic clock, it may take one more
+  // lease by this node's clock.
   void check_data_access() {
     run_.last_access_times[worker_.node.get_name()] = scheduler_.get_time();
     if (is_default_user()) return;
@@ -249,7 +252,10 @@ class SimulatedClient {
     const std::string& name = authorization_.get_user_name();
     const auto& lsns = run_.acknowledged_lsns[worker_.node.get_name()];
     const auto later = lsns.lower_bound(get_time() - kUserLeaseDuration);
-    const Lsn min_lsn = later == lsns.begin() ? Lsn() : std::prev(later)->second;
+    Lsn min_lsn = later == lsns.begin() ? Lsn() : std::prev(later)->second;
+    if (worker_.node.get_clock().get_last_fault_time() < get_time() - kUserLeaseDuration) {
+      min_lsn = std::max(min_lsn, run_.revocation_lsn);
+    }
     const auto is_permitted = [&](const ModelState& state) {
       return may_run_commands(state, name);
     };
@@ -287,6 +293,7 @@ class SimulatedClient {
 
   void submit_change(const commands::CommandSpec& spec, commands::Arguments arguments) {
     submission_lsn_ = run_.history.get_last_lsn();
+    submission_time_ = get_time();
     const auto check_reply =
         [this, name = authorization_.get_user_name()](const Result<RequestResult>& result) {
           if (result) {
@@ -316,6 +323,9 @@ class SimulatedClient {
     }
     if (request_[0] == "KEELKV") return;
     run_.acknowledged_lsn = std::max(run_.acknowledged_lsn, result.lsn);
+    if (request_[0] == "ACL" && worker_.node.get_clock().get_last_fault_time() < submission_time_) {
+      run_.revocation_lsn = std::max(run_.revocation_lsn, result.lsn);
+    }
     run_.last_acknowledgement_time = scheduler_.get_time();
     for (const auto& node : run_.cluster.get_data_nodes()) {
       run_.acknowledged_lsns[node->get_name()][node->get_clock().get_time()] =
@@ -332,6 +342,7 @@ class SimulatedClient {
   std::string unique_value_;  // This is what only this request writes, if anything.
   Lsn start_lsn_ = 0;         // This is the acknowledged LSN when the request was sent.
   Lsn submission_lsn_ = 0;    // This is the committed LSN when the change went to the controller.
+  MonotonicTime submission_time_;
   // These describe the last successful authentication.
   std::string password_;
   Lsn authentication_lsn_ = 0;

@@ -77,6 +77,7 @@ MonotonicTime Clock::get_time() const {
 void Clock::stop_for(Duration duration) {
   stop_end_ = std::max(stop_end_, scheduler_.get_time()) + duration;
   fault_offset_ -= duration;
+  last_fault_time_ = get_time();
 }
 
 Duration Clock::get_delay_until(MonotonicTime time) const {

@@ -92,7 +92,12 @@ class Clock {
   Duration get_delay_until(MonotonicTime time) const;
   // These two are faults of the monotonic clock alone.
   void stop_for(Duration duration);
-  void jump_by(Duration duration) { fault_offset_ += duration; }
+  void jump_by(Duration duration) {
+    fault_offset_ += duration;
+    last_fault_time_ = get_time();
+  }
+  // Returns this clock's reading after the last of those faults.
+  MonotonicTime get_last_fault_time() const { return last_fault_time_; }
 
   UnixMilliseconds get_unix_time() const;
   void shift_unix_time(UnixMilliseconds offset) { unix_offset_ += offset * 1ms; }
@@ -109,6 +114,7 @@ class Clock {
   double rate_;
   Duration fault_offset_{};  // Includes the whole of a stop that is in progress.
   Duration stop_end_{};
+  MonotonicTime last_fault_time_ = MonotonicTime::min();
   Duration unix_offset_{};
   Duration unix_stop_end_{};
 };

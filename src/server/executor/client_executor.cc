@@ -2,6 +2,7 @@
 
 #include "commands/command_error.h"
 #include "commands/log_space.h"
+#include "server/fan_out_registry.h"
 
 namespace keelkv::server {
 
@@ -28,6 +29,20 @@ std::size_t get_max_argument_count(const CommandSpec& session_command) {
 constexpr std::string_view kMissedMoveError =
     "ERR slots have moved since this connection last saw the shard; nothing was executed here. "
     "Reconnect to the cluster, and flush or read every shard again";
+
+constexpr auto kKeyspaceCommands =
+    std::to_array<std::string_view>({"dbsize", "flushall", "flushdb", "keys", "scan"});
+constexpr auto kTopologyCommands =
+    std::to_array<std::string_view>({"cluster|nodes", "cluster|shards", "cluster|slots"});
+
+FanOutKey make_fan_out_key(const ClientInfo& client, std::string_view command) {
+  return {client.address.substr(0, client.address.rfind(':')), std::string(command)};
+}
+
+// Every move with a lower id than the result has ended.
+shard::MoveId get_finished_move_limit(const control::Topology& topology) {
+  return topology.moving_slots.none() ? topology.next_move_id : 0;
+}
 
 // Returns the last move that changed the slots of the port's shard, or nothing while it is unknown.
 std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port) {
@@ -62,6 +77,12 @@ ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id) : RequestRu
 ClientExecutor::~ClientExecutor() {
   get_port_executor().get_offloader().detach_client(*this);
   get_port_executor().clients_.erase(get_id());
+  if (has_recorded_fan_out_) {
+    for (const std::string_view command : kKeyspaceCommands) {
+      get_port_executor().get_context().fan_outs->close_connection(
+          make_fan_out_key(get_info(), command), get_id(), get_port_executor().read_clock());
+    }
+  }
   // These members of a base class refer to the whole object.
   blocked_command_.reset();
   tracker_.reset();
@@ -201,7 +222,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
                           fmt::format("ERR '{}' has {} arguments, the limit is {}", spec.name,
                                       arguments.size(), get_max_argument_count(spec)));
   }
-  if (!slot && report_missed_move(spec)) return reject_request(&spec, kMissedMoveError);
+  if (!slot && !require_known_moves(spec, arguments)) return false;
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
   if (gateway_client_ && gateway_client_->try_forward(spec, arguments, slot, request_bytes)) {
@@ -220,21 +241,50 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
 
 // A client sends a command for the whole keyspace to each shard that it knows. After a move, it may
 // not know the new owner, or may have passed that shard already.
-bool ClientExecutor::report_missed_move(const CommandSpec& spec) {
-  constexpr auto kKeyspaceCommands =
-      std::to_array<std::string_view>({"dbsize", "flushall", "flushdb", "keys", "scan"});
-  constexpr auto kTopologyCommands =
-      std::to_array<std::string_view>({"cluster|nodes", "cluster|shards", "cluster|slots"});
+bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments arguments) {
   // The move for which a request waits takes it into account. A gateway checks its own clients.
-  if (std::exchange(has_checked_moves_, true) || forwarded_client_ != nullptr) return false;
-  const std::optional<shard::MoveId> move_id = find_last_move_id(get_port_executor());
-  if (!move_id || move_id == known_move_id_) return false;
-  const bool covers_keyspace = std::ranges::count(kKeyspaceCommands, spec.name) > 0;
-  const bool has_missed_move = covers_keyspace && known_move_id_.has_value();
-  if (!known_move_id_ || covers_keyspace || std::ranges::count(kTopologyCommands, spec.name) > 0) {
-    known_move_id_ = move_id;
+  if (std::exchange(has_checked_moves_, true) || forwarded_client_ != nullptr) return true;
+  PortExecutor& port = get_port_executor();
+  const std::optional<shard::MoveId> move_id = find_last_move_id(port);
+  if (!known_move_id_) known_move_id_ = move_id;
+  if (std::ranges::count(kKeyspaceCommands, spec.name) == 0) {
+    if (move_id && std::ranges::count(kTopologyCommands, spec.name) > 0)
+      mark_moves_as_reported(*move_id);
+    return true;
   }
-  return has_missed_move;
+  FanOutRegistry* const fan_outs = port.get_context().fan_outs;
+  const bool is_first_shard = port.find_shard() != nullptr && !port.get_topology().shards.empty() &&
+                              port.get_topology().shards.front().id == get_shard().get_id();
+  if (move_id && move_id != known_move_id_) {
+    if (fan_outs != nullptr && !is_first_shard && !has_unconfirmed_fan_out_) {
+      state_.enter_state(kAuthorizing);
+      port.confirm_fan_out(get_id(), make_fan_out_key(get_info(), spec.name), *move_id);
+      return false;
+    }
+    mark_moves_as_reported(*move_id);
+    return reject_request(&spec, kMissedMoveError);
+  }
+  if (fan_outs != nullptr && is_first_shard && (spec.name != "scan" || arguments[1] == "0")) {
+    has_recorded_fan_out_ = true;
+    fan_outs->record_fan_out(make_fan_out_key(get_info(), spec.name), get_id(),
+                             get_finished_move_limit(port.get_topology()), known_move_limit_,
+                             get_last_request_time());
+  }
+  return true;
+}
+
+void ClientExecutor::mark_moves_as_reported(shard::MoveId last_move_id) {
+  known_move_id_ = last_move_id;
+  has_unconfirmed_fan_out_ = false;
+  known_move_limit_ = get_finished_move_limit(get_port_executor().get_topology());
+}
+
+void ClientExecutor::handle_fan_out_confirmation(shard::MoveId move_id, bool is_confirmed) {
+  if (is_confirmed) known_move_id_ = move_id;
+  has_unconfirmed_fan_out_ = !is_confirmed;
+  has_checked_moves_ = false;
+  state_.enter_state(kWaiting);
+  wake();
 }
 
 bool ClientExecutor::try_shed_request(const CommandSpec* spec, Arguments arguments) {

@@ -34,6 +34,8 @@ class ClientExecutor : public RequestRunner {
   void wait_for_current_users();
   // Ends the wait that PortExecutor::confirm_users() started.
   void handle_confirmation(bool is_confirmed);
+  // `is_confirmed` means that the client began its command on the first shard after `move_id`.
+  void handle_fan_out_confirmation(shard::MoveId move_id, bool is_confirmed);
 
   // Makes the port's gateway send this client's data commands to the primary.
   void use_gateway();
@@ -56,14 +58,21 @@ class ClientExecutor : public RequestRunner {
   bool require_current_users(const commands::CommandSpec& spec, commands::Arguments arguments);
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
-  // Returns true once after each change of the shard's slots, if `spec` covers the whole keyspace.
-  bool report_missed_move(const commands::CommandSpec& spec);
+  // Returns false if `spec` covers the whole keyspace and the client may have missed a change of
+  // the shard's slots. It has then refused the request, or has started
+  // PortExecutor::confirm_fan_out().
+  bool require_known_moves(const commands::CommandSpec& spec, commands::Arguments arguments);
+  void mark_moves_as_reported(shard::MoveId last_move_id);
   [[gnu::cold]] void report_to_monitors(const commands::CommandSpec& spec,
                                         commands::Arguments arguments);
 
   bool has_used_key_ = false;
   // This is the shard's last slot move that the client has been able to take into account.
   std::optional<shard::MoveId> known_move_id_;
+  // A refusal or a topology on this connection has followed the cluster's moves with lower ids.
+  shard::MoveId known_move_limit_ = 0;
+  bool has_recorded_fan_out_ = false;
+  bool has_unconfirmed_fan_out_ = false;
   bool has_checked_moves_ = false;  // This describes the current request.
 };
 

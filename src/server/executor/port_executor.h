@@ -30,6 +30,8 @@
 namespace keelkv::server {
 
 class ClientExecutor;
+class FanOutRegistry;
+struct FanOutKey;
 
 // The referenced objects outlive the port, and their values may change between requests.
 struct ExecutorContext {
@@ -45,6 +47,7 @@ struct ExecutorContext {
   // Without this thread, every request runs on the caller's, however long it takes.
   OffloadThread* offload_thread = nullptr;
   MemoryBudget* memory_budget = nullptr;  // Without it, slow requests may allocate any amount.
+  FanOutRegistry* fan_outs = nullptr;     // Without it, each connection is told of each slot move.
 };
 
 class PortExecutor : private store::KeyObserver {
@@ -179,6 +182,9 @@ class PortExecutor : private store::KeyObserver {
   virtual void send_messages(std::vector<Message> messages) = 0;
   // Brings the users up to date, and later calls handle_confirmation() of the client, if it exists.
   virtual void confirm_users(std::uint64_t client_id, Duration timeout) = 0;
+  // Later calls handle_fan_out_confirmation() of the client. A port with `fan_outs` implements it.
+  virtual void confirm_fan_out(std::uint64_t /*client_id*/, const FanOutKey& /*key*/,
+                               shard::MoveId /*move_id*/) {}
 
   // store::KeyObserver
   void on_key_changed(std::string_view name) override;

@@ -59,7 +59,7 @@ def write_configuration(path, node_names):
     path.write_text("\n".join(lines) + "\n")
 
 
-def run_with_added_node(added_name):
+def run_with_added_node(*added_names):
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as processes:
 
         def start_process(*arguments):
@@ -132,7 +132,7 @@ def run_with_added_node(added_name):
 
         run_ip(inner_prefix, f"route add blackhole {OUTER_HOST}/32")
         time.sleep(5)
-        if not IS_CONTROL:
+        for added_name in () if IS_CONTROL else added_names:
             if added_name in INNER_NODE_NAMES:
                 INNER_NODE_NAMES.remove(added_name)
             write_configuration(configuration_path, dict.fromkeys([*NODE_NAMES, added_name]))

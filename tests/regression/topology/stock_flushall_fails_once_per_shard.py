@@ -13,8 +13,6 @@ import redis
 from regression.scenario import IS_CONTROL, run_main
 from regression.topology.deployment import Deployment
 
-KNOWN_ISSUE = "stock flushall fails once per shard"
-
 
 def main():
     logging.disable()
