@@ -192,6 +192,23 @@ def test_lagging_gateways_do_not_redirect_a_shard_channel_to_each_other(start_cl
         resharding.result()
 
 
+def test_site_subscriber_follows_a_shard_channel_that_moves(start_cluster):
+    cluster = start_cluster(settings={"server.write_timeout": "6s"})
+    home = get_site_addresses(cluster, "c")[0]
+    cluster.run_local("delay", "log-c1", "--delay-ms", 60)
+    with Connection(home) as subscriber, Connection(home) as client:
+        subscriber.execute_pipeline([("SSUBSCRIBE", channel) for channel in range(20)])
+        cluster.run_cluster("reshard", "--shards", 2)
+        kind, channel, _ = subscriber.read_reply()
+        (redirection,) = client.execute_pipeline([("SSUBSCRIBE", channel)])
+    assert (kind, redirection.code) == ("sunsubscribe", "MOVED")
+    address = redirection.message.split()[2]
+    with Connection(address) as subscriber, Connection(address) as publisher:
+        assert subscriber.execute("SSUBSCRIBE", channel) == ["ssubscribe", channel, 1]
+        assert publisher.execute("SPUBLISH", channel, "message") == 1
+        assert subscriber.read_reply() == ["smessage", channel, "message"]
+
+
 def test_direct_ports_take_precedence_in_a_small_port_range(start_cluster):
     cluster = start_cluster(settings={"data_nodes.client_port_count": 4})
     home = get_site_addresses(cluster, "b")[0]
