@@ -20,6 +20,13 @@ namespace scripting = commands::scripting;
 // The keys are the name and the SHA-1 of each version.
 using Libraries = std::map<std::pair<std::string, std::string>, scripting::ExportedLibrary>;
 
+struct ScriptPriority {
+  bool is_loaded = false;
+  std::size_t shard_count = 0;
+
+  auto operator<=>(const ScriptPriority&) const = default;
+};
+
 struct PlannedHandover {
   const ReplayPlan* plan = nullptr;
   RebuiltShard::Handover handover;
@@ -222,7 +229,11 @@ class Restore {
       const auto [entry, is_new] = libraries_.try_emplace({name, library.sha}, library);
       entry->second.load_time_ms = std::max(entry->second.load_time_ms, library.load_time_ms);
     }
-    for (auto& [sha, script] : code.scripts) scripts_.insert(std::move(script.source));
+    for (auto& [sha, script] : code.scripts) {
+      ScriptPriority& priority = scripts_[std::move(script.source)];
+      priority.is_loaded |= !script.is_evaluated;
+      ++priority.shard_count;
+    }
   }
 
   // Shards differ while a deployment goes from one to the next. As in a slot move, of two libraries
@@ -253,10 +264,33 @@ class Restore {
     return {};
   }
 
+  // Every shard gets the scripts of all, which may exceed its limit. A client sends an omitted
+  // script again after NOSCRIPT, so a tenth of the limit then stays free.
+  std::set<std::string> select_scripts() const {
+    constexpr std::size_t kOtherMetadataKeyCount = 32;
+    std::size_t used_count = kOtherMetadataKeyCount;
+    for (const auto& [name, library] : libraries_) used_count += 2 + library.function_names.size();
+    const std::size_t capacity =
+        scripting::kMaxStoredCodeCount - std::min(used_count, scripting::kMaxStoredCodeCount);
+    std::vector<std::pair<ScriptPriority, std::string_view>> scripts;
+    scripts.reserve(scripts_.size());
+    for (const auto& [source, priority] : scripts_) scripts.emplace_back(priority, source);
+    if (scripts.size() > capacity) {
+      std::ranges::sort(scripts, std::greater());
+      scripts.resize(capacity - (capacity / 10));
+      log_warning("{} of {} scripts are omitted, because a shard holds at most {}",
+                  scripts_.size() - scripts.size(), scripts_.size(),
+                  scripting::kMaxStoredCodeCount);
+    }
+    std::set<std::string> sources;
+    for (const auto& [priority, source] : scripts) sources.emplace(source);
+    return sources;
+  }
+
   Status write_code() {
     KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
     KEELKV_RETURN_IF_ERROR(write_libraries(*importer));
-    KEELKV_RETURN_IF_ERROR(importer->add_scripts(scripts_));
+    KEELKV_RETURN_IF_ERROR(importer->add_scripts(select_scripts()));
     return importer->finish();
   }
 
@@ -280,7 +314,7 @@ class Restore {
   std::vector<PlannedHandover> departures_;
   std::map<ShardId, shard::MoveId> finished_move_ids_;
   Libraries libraries_;
-  std::set<std::string> scripts_;
+  std::map<std::string, ScriptPriority> scripts_;
 };
 
 }  // namespace

@@ -16,9 +16,6 @@ namespace {
 
 using scripting::CompiledScript;
 
-// SCRIPT FLUSH deletes all scripts in one record, and pauses the shard meanwhile.
-constexpr std::size_t kMaxStoredCodeCount = 100'000;
-
 [[noreturn]] void throw_no_script_error() { throw_error("NOSCRIPT No matching script."); }
 
 // Returns null unless the shard stores the script, or it is local to this thread.
@@ -69,10 +66,11 @@ void execute_evalsha(CommandContext& context) {
 void check_space_for_script(const CommandContext& context) {
   if (context.environment.get_log_space_level() != SpaceLevel::kAvailable)
     throw_error("{}", kLogSpaceError);
-  if (store::KeyspaceReader(context.transaction).count_metadata_keys() >= kMaxStoredCodeCount) {
+  if (store::KeyspaceReader(context.transaction).count_metadata_keys() >=
+      scripting::kMaxStoredCodeCount) {
     throw_error(
         "ERR the shard has reached its limit of about {} scripts and functions; use SCRIPT FLUSH",
-        kMaxStoredCodeCount);
+        scripting::kMaxStoredCodeCount);
   }
 }
 

@@ -20,6 +20,8 @@ inline constexpr std::size_t kShaSize = 40;
 
 // Of the scripts that only EVAL sent, a shard keeps the newest this many.
 inline constexpr std::size_t kMaxEvaluatedScriptCount = 500;
+// SCRIPT FLUSH deletes all scripts in one record, and pauses the shard meanwhile.
+inline constexpr std::size_t kMaxStoredCodeCount = 100'000;
 
 // The views that these functions return stay valid until the transaction finishes.
 
