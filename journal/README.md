@@ -123,7 +123,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [random-thresholds.md](random-thresholds.md): Tests randomize the limits that select code paths, and check linearizability across keys.
 - [differential-testing.md](differential-testing.md): Commands from a grammar are compared with Valkey, and each write is also undone and replayed.
 - [test-time.md](test-time.md): The Python tests mostly wait, so more workers shorten `make test`, and another order does not.
-- [go-and-java-clients.md](go-and-java-clients.md): Only an old go-redis is packaged, so the current Go and Java clients ran once; `HELLO` reports 7.4.0.
+- [go-and-java-clients.md](go-and-java-clients.md): Only an old go-redis is packaged, so the current Go and Java clients ran once.
 - [debian-peers.md](debian-peers.md): Without current third-party servers and clients, the tests use Debian's instead of skipping.
 - [valkey-test-suite.md](valkey-test-suite.md): KeelKV passed 98.3% of Valkey's applicable tests, and each failure has a reason.
 - [independent-check.md](independent-check.md): The documented promises were checked through the client protocol alone, under faults and load.
@@ -210,6 +210,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
+- [redis-py-cache-hangs.md](redis-py-cache-hangs.md): Bug: redis-py with its cache hung after one MOVED.
 - [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
 - [keyless-script-on-replica.md](keyless-script-on-replica.md): Bug: a script without declared keys read stale keys on a replica.
 - [killed-import-leaves-keys.md](killed-import-leaves-keys.md): A killed import left temporary keys for good.

@@ -37,7 +37,7 @@ redis-py enables its cache only if `HELLO` names the server `redis` and at least
 | | `HELLO` | `redis_version` in `INFO` |
 |---|---|---|
 | Valkey 9.1 | `valkey` 9.1 | 7.2.4 |
-| KeelKV now | `redis` 7.4.0 | 7.2.4 |
+| KeelKV, until this was [undone](redis-py-cache-hangs.md) | `redis` 7.4.0 | 7.2.4 |
 
 A client that selects features by `HELLO` already gets a higher number from Valkey, whose commands KeelKV has. One that reads `INFO` still sees the same as on Valkey.
 Reporting 9.1 as `redis` would promise the commands of Redis 8, and reporting `valkey` makes redis-py refuse its cache.

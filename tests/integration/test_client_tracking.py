@@ -17,12 +17,6 @@ from harness.peers import CLIENT_PYTHON, HAS_CURRENT_PEERS
 
 ALL_KEYS = None
 CACHING_CLIENTS = {"node-redis": ["node", REPOSITORY_ROOT / "tests/clients/caching_client.mjs"]}
-# Debian's redis-py 4.3 has no cache.
-if HAS_CURRENT_PEERS:
-    CACHING_CLIENTS["redis-py"] = [
-        CLIENT_PYTHON,
-        REPOSITORY_ROOT / "tests/clients/caching_client.py",
-    ]
 
 
 class TrackingClient(Connection):
@@ -357,3 +351,15 @@ def test_stock_client_caches_and_sees_changes(cluster, command):
             # The client reads each value 20 times before it reports that.
             statistics = writer.execute("INFO", "commandstats")
             assert int(statistics.split("cmdstat_get:calls=")[1].split(",")[0]) < 100
+
+
+@pytest.mark.skipif(not HAS_CURRENT_PEERS, reason="Debian's redis-py 4.3 has no cache")
+def test_redis_py_refuses_to_cache(cluster):
+    """Its cache hangs after a redirection."""
+    program = (
+        "from redis import RedisCluster, cache; "
+        f"RedisCluster.from_url('redis://{cluster.address}', protocol=3, "
+        "cache_config=cache.CacheConfig()).get('key')"
+    )
+    result = subprocess.run([CLIENT_PYTHON, "-Bc", program], capture_output=True, timeout=60)
+    assert b"client-side caching is supported by Redis 7.4 or later" in result.stderr

@@ -41,7 +41,7 @@ void write_hello_reply(const Session& session, ReplyWriter& reply) {
   const ClientPort& port = session.get_port();
   reply.write_map_header(8);
   write_field(reply, "server", "redis");
-  write_field(reply, "version", kHelloVersion);
+  write_field(reply, "version", kRedisVersion);
   write_field(reply, "proto", std::to_underlying(reply.get_protocol()));
   write_field(reply, "id", session.get_id());
   write_field(reply, "mode", "cluster");

@@ -9,8 +9,6 @@ namespace keelkv::server {
 
 // Clients select features by this version. Valkey reports the same.
 inline constexpr std::string_view kRedisVersion = "7.2.4";
-// In HELLO, Valkey reports its own, higher version. redis-py requires this one for its cache.
-inline constexpr std::string_view kHelloVersion = "7.4.0";
 
 // A port without a copy appears as a primary without slots, and a gateway as a primary.
 bool is_shown_as_replica(const Session& session);
