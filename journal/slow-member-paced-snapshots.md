@@ -18,11 +18,16 @@ the upload's time by 3 s. A fixed budget would also drop the slowest of three eq
 That alone still failed on a busy machine. The member that was the last to connect was left out at the first section, so the slow one was
 one of the two that remained. It may now lag like any other.
 
+That still failed in one of six runs at a load of 80. The debug log showed that the member in the uploader's own site was left out
+at the start: the relay had taken 16 MiB for the other two before its handshake ended, and the upload did not wait for an unconnected member.
+It now waits 1 s for one whose queue is full.
+
 ## Tests
 
-The script `slow_log_disk_stalls_snapshots_until_oom`.
+The script `slow_log_disk_stalls_snapshots_until_oom`, and `SnapshotUpload.KeepsTheMemberThatConnectsLast`.
 
 ## Cost
 
+While a site is silent, a snapshot that is larger than the queue takes 1 s longer.
 Up to 16 MiB of queue for each upload, and at most 1/256 of `max_memory`. With a fixed 16 MiB, a snapshot took a full node of 128 MiB to 180 MiB,
 which `tests/regression/guards/writes_without_growth_flag_exceed_memory_limit.py` showed. On a node below about 1 GiB, a slow member can therefore still pace the upload.

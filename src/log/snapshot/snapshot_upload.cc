@@ -23,6 +23,8 @@ constexpr Duration kQuorumTimeout = 60s;
 
 // This is how long the upload waits for the last member once two sites are ready.
 constexpr Duration kStragglerTimeout = 3s;
+// This applies to a member whose queue is full before it has connected.
+constexpr Duration kConnectTimeout = 1s;
 
 // A member reads the whole snapshot back before it answers StoreUpload.
 constexpr std::uint64_t kMinVerifiedBytesPerSecond = 10 * kMiB;
@@ -57,6 +59,11 @@ class SnapshotUpload::Implementation {
         })) {
       return require_continuation();
     }
+    const auto is_connecting = [](const Member& member) {
+      return member.channel && !member.has_connected;
+    };
+    loop_.run_until([&] { return std::ranges::none_of(members_, is_connecting); },
+                    MonotonicClock::now() + kConnectTimeout);
     // Only a finished snapshot frees disk space, so a straggler may at most double its duration.
     const MonotonicTime now = MonotonicClock::now();
     const Duration productive_duration = now - start_time_ - straggler_duration_;

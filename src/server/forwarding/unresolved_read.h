@@ -10,7 +10,8 @@
 namespace keelkv::server {
 
 // A forwarded XREAD BLOCK whose IDs `$` no primary has resolved yet. They mean the last IDs at the
-// arrival of the request. The gateway's copy may lag, so it gives only a lower bound for that state.
+// arrival of the request. The gateway's copy may lag, so it gives only a lower bound for that
+// state.
 class UnresolvedRead {
  public:
   static bool has_unresolved_id(const commands::CommandSpec& spec, commands::Arguments arguments);
