@@ -210,8 +210,6 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
-- [redis-py-cache-hangs.md](redis-py-cache-hangs.md): Bug: redis-py with its cache hung after one MOVED.
-- [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
 - [keyless-script-on-replica.md](keyless-script-on-replica.md): Bug: a script without declared keys read stale keys on a replica.
 - [killed-import-leaves-keys.md](killed-import-leaves-keys.md): A killed import left temporary keys for good.
 - [large-slot-move-exceeds-memory.md](large-slot-move-exceeds-memory.md): The move of a large slot exceeded `max_memory`.
@@ -227,6 +225,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [migration-source-failover.md](migration-source-failover.md): FAILOVER on the source selected the import.
 - [migration-source-history.md](migration-source-history.md): The import misjudged a restarted or reshaped source.
 - [migration-split-transactions.md](migration-split-transactions.md): KeelKV showed half of a transaction of the source.
+- [node-redis-discovery-hangs.md](node-redis-discovery-hangs.md): node-redis waited without a limit for a crashed node.
 - [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
 - [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.
@@ -240,9 +239,11 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
 - [redirection-loop-on-reused-port.md](redirection-loop-on-reused-port.md): Bug: a site client was redirected to its own connection without end.
+- [redis-py-cache-hangs.md](redis-py-cache-hangs.md): Bug: redis-py with its cache hung after one MOVED.
 - [redis-py-forgets-seeds.md](redis-py-forgets-seeds.md): redis-py does not leave a site whose only data node is down (open).
 - [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md): The documented at-most-once settings did not cover redis-py's pipelines.
 - [refilled-shard-keeps-old-code.md](refilled-shard-keeps-old-code.md): A refilled shard ran a deleted function.
+- [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
 - [reload-during-start.md](reload-during-start.md): Bug: SIGHUP ended a starting node.
 - [reload-of-foreign-client-certificate.md](reload-of-foreign-client-certificate.md): Bug: a reload accepted another host's certificate for clients.
 - [reload-prompts-for-passphrase.md](reload-prompts-for-passphrase.md): Bug: the reload of an encrypted key hung a node.

@@ -47,10 +47,11 @@ const connectors = {
 
   async 'node-redis'(nodes, mode) {
     const options = {rootNodes: nodes.map((node) => ({socket: node}))};
+    const socket = {socketTimeout: TIMEOUT_MS, reconnectStrategy: false};
     if (mode === 'site')
       options.topologyRefreshOnReconnectionAttemptStrategy = TOPOLOGY_REFRESH_DELAY_MS;
     else if (mode !== 'default')
-      options.defaults = {socket: {socketTimeout: TIMEOUT_MS}, pingInterval: TIMEOUT_MS / 4};
+      options.defaults = {socket, pingInterval: TIMEOUT_MS / 4};
     if (mode === 'tokens') options.keyPrefix = KEY_PREFIX;
     const cluster = await createCluster(options).on('error', () => {}).connect();
     return {

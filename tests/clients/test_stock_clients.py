@@ -1,10 +1,12 @@
 """Stock cluster clients keep working across failovers, and count what they should."""
 
+import json
+import subprocess
 import time
 
 import pytest
 
-from harness.stock_clients import CLIENT_COMMANDS, COUNTER_KEYS, UNLIMITED
+from harness.stock_clients import CLIENT_COMMANDS, CLIENTS_DIRECTORY, COUNTER_KEYS, UNLIMITED
 
 
 def find_primary_site(cluster):
@@ -91,6 +93,37 @@ def test_resharding_returns_no_error(start_cluster, start_client, client_name):
     client.wait_for_progress()
     for counter in client.counters:
         assert counter["failed"] == 0 and counter["value"] == counter["acknowledged"], counter
+
+
+@pytest.mark.parametrize(
+    "socket_options",
+    [
+        pytest.param({"socketTimeout": 1000, "reconnectStrategy": False}, id="documented"),
+        pytest.param(
+            {},
+            id="default",
+            marks=pytest.mark.xfail(
+                reason="node-redis retries a first connection without a limit",
+                raises=subprocess.TimeoutExpired,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_node_redis_leaves_a_primary_that_crashes_during_discovery(start_cluster, socket_options):
+    cluster = start_cluster(shard_count=1)
+    shard = cluster.wait_until_replicated()["shards"][0]
+    copies = [shard["primary"], *shard["replicas"]]
+    program = CLIENTS_DIRECTORY / "discovery_client.mjs"
+    command = ["node", program, json.dumps(socket_options), *cluster.seed_addresses]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        try:
+            address = client.stdout.readline().decode().strip()
+            cluster.kill_nodes(next(copy["node"] for copy in copies if copy["address"] == address))
+            timeout_s = 60 if socket_options else 10
+            assert client.communicate(timeout=timeout_s)[0] == b"connected\n"
+        finally:
+            client.kill()
 
 
 def test_documented_settings_keep_idle_connections_usable(start_cluster, start_client):
