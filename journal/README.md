@@ -253,6 +253,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
+- [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
 - [restore-fails-at-script-limit.md](restore-fails-at-script-limit.md): An archive with over 100,000 scripts could not be restored.
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
 - [restore-includes-later-writes.md](restore-includes-later-writes.md): A restore included later writes with exit status 0.

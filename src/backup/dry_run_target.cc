@@ -96,7 +96,9 @@ class DryRunTarget final : public transfer::ImportTarget {
       commands::CommandContext context{transaction, arguments, writer, environment_};
       commands::execute_command(*spec, context);
     });
-    if (!fits) return refuse("its effects exceed the limit of a log record");
+    // A cluster runs such a RESTORE as a large command, which logs several records.
+    const bool is_large_restore = command[0] == "RESTORE" && command[3].size() > 16 * kMiB;
+    if (!fits && !is_large_restore) return refuse("its effects exceed the limit of a log record");
     resp::Reply reply;
     resp::parse_reply(output, reply);
     if (reply.is_error()) return refuse(reply.text);

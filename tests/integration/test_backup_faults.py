@@ -151,6 +151,16 @@ def test_time_that_may_precede_a_write_with_a_wrong_timestamp_is_refused(directo
     assert "has 201 keys" in check_restore(uncertain_time, "--allow-later-writes").stdout
 
 
+def test_check_accepts_a_stream_whose_consumers_exceed_a_record(cluster, archive):
+    with cluster.create_client() as client:
+        client.execute("XGROUP", "CREATE", "stream", "group", 0, "MKSTREAM")
+        for index in range(70):
+            client.execute("XGROUP", "CREATECONSUMER", "stream", "group", f"{index:1048576}")
+    run_backup_once(cluster, archive)
+    assert count_archived_keys(archive) == 1
+    run_tool("restore", *archive, "--address", cluster.address, "--replace")
+
+
 def test_released_archive_with_a_gap_and_a_removed_shard_is_restored(directory, archive):
     """Its file `key-counts` has times at which the release restored it, and the results."""
     extract_released_archive("gap-and-resharding", directory)
