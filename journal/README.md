@@ -173,6 +173,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
 - [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
 - [cutover-late-rollback.md](cutover-late-rollback.md): A failed cutover ended the pause of a successful one.
+- [cutover-plaintext-replica-port.md](cutover-plaintext-replica-port.md): A cutover over TLS refused a reachable replica.
 - [cutover-repeat.md](cutover-repeat.md): A repeated cutover skipped its checks.
 - [cutover-unlisted-nodes.md](cutover-unlisted-nodes.md): A cutover missed nodes of the source that could accept writes.
 - [data-node-of-earlier-cluster.md](data-node-of-earlier-cluster.md): A data node of an earlier cluster stopped every log node.

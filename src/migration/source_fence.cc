@@ -11,6 +11,7 @@ namespace keelkv::migration {
 namespace {
 
 constexpr std::string_view kConnectionNamePrefix = "keelkv-cutover-";
+constexpr std::size_t kMaxListenerCount = 8;
 
 // The import itself is listed too, with port 0.
 std::vector<io::Endpoint> list_connected_replicas(std::string_view info) {
@@ -24,6 +25,19 @@ std::vector<io::Endpoint> list_connected_replicas(std::string_view info) {
   }
 }
 
+// Returns the plaintext address of the server whose TLS listener is `node`. Its primary lists that
+// address unless replication uses TLS.
+std::optional<io::Endpoint> find_plaintext_endpoint(const io::Endpoint& node,
+                                                    std::string_view info) {
+  const auto port = resp::parse_int64(find_info_field(info, "tcp_port"));
+  for (std::size_t index = 0; port && index < kMaxListenerCount; ++index) {
+    const std::string_view listener = find_info_field(info, fmt::format("listener{}", index));
+    if (listener.starts_with("name=tls,") && listener.ends_with(fmt::format(",port={}", node.port)))
+      return io::Endpoint{node.host, static_cast<std::uint16_t>(*port)};
+  }
+  return std::nullopt;
+}
+
 client::Command make_pause_command(Duration duration) {
   return {"CLIENT", "PAUSE", std::to_string(duration / 1ms), "WRITE"};
 }
@@ -34,6 +48,7 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
   for (const SourceShard& shard : shards) primaries_.push_back(shard.primary);
   std::map<io::Endpoint, Status> visited;
   std::set<io::Endpoint> connected;
+  std::set<io::Endpoint> aliases;
   // A node can be listed under another address than the one at which it has answered.
   std::map<std::string, ClusterNode> listed_nodes_by_id;
   std::set<std::string> answered_ids;
@@ -41,10 +56,12 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
                                  source_.get_known_addresss().end());
   while (!pending.empty()) {
     const std::vector<io::Endpoint> nodes(pending.begin(), pending.end());
-    const auto infos = source_.execute_on_nodes(nodes, {"INFO", "replication"});
+    const auto infos = source_.execute_on_nodes(nodes, {"INFO", "server", "replication"});
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       visited[nodes[index]] = infos[index] ? Status() : std::unexpected(infos[index].error());
       if (!infos[index]) continue;
+      if (const auto alias = find_plaintext_endpoint(nodes[index], infos[index]->text))
+        aliases.insert(*alias);
       for (const io::Endpoint& replica : list_connected_replicas(infos[index]->text)) {
         connected.insert(replica);
       }
@@ -59,7 +76,9 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
       pending.insert(node.endpoint);
       if (node.is_connected) connected.insert(node.endpoint);
     }
-    std::erase_if(pending, [&](const io::Endpoint& node) { return visited.contains(node); });
+    std::erase_if(pending, [&](const io::Endpoint& node) {
+      return visited.contains(node) || aliases.contains(node);
+    });
   }
   for (const auto& [node, status] : visited) {
     if (std::ranges::count(primaries_, node) > 0) continue;
