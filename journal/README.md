@@ -204,6 +204,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [frozen-snapshot-upload.md](frozen-snapshot-upload.md): A frozen upload kept the next snapshot from fitting.
 - [full-member-forgot-commit.md](full-member-forgot-commit.md): A member on a full disk dropped reported commits.
 - [glide-default-timeout.md](glide-default-timeout.md): GLIDE's default timeout expires in some failovers (open).
+- [glide-subscriber-on-former-gateway.md](glide-subscriber-on-former-gateway.md): GLIDE's subscriptions pause after a gateway's restart (open).
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
