@@ -181,6 +181,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [deleted-journal.md](deleted-journal.md): A log node acknowledged writes into deleted files.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
+- [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
@@ -196,6 +197,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
 - [flush-of-many-scripts.md](flush-of-many-scripts.md): SCRIPT FLUSH failed with many scripts.
+- [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
@@ -251,6 +253,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [reload-prompts-for-passphrase.md](reload-prompts-for-passphrase.md): Bug: the reload of an encrypted key hung a node.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
+- [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
 - [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
@@ -260,6 +263,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
 - [restore-includes-later-writes.md](restore-includes-later-writes.md): A restore included later writes with exit status 0.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
+- [resumed-memory-image.md](resumed-memory-image.md): A log process resumed from an old memory image, and voted.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
 - [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.
@@ -278,6 +282,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [strings-above-4-gib.md](strings-above-4-gib.md): A string above 4 GiB made its shard unrecoverable.
 - [superseded-cluster-command.md](superseded-cluster-command.md): A superseded command waited without end.
 - [suspended-hypervisor.md](suspended-hypervisor.md): Guests of one hypervisor confirmed a stale read.
+- [suspended-observer.md](suspended-observer.md): A suspended primary continued with a reverted member.
 - [thread-limit.md](thread-limit.md): A limit on tasks aborted nodes.
 - [tls-buffers-of-idle-connections.md](tls-buffers-of-idle-connections.md): Bug: idle TLS connections kept their largest buffers.
 - [tls-close-notify-ignored.md](tls-close-notify-ignored.md): Bug: a node ignored TLS close_notify.
@@ -291,6 +296,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [trim-during-route-failure.md](trim-during-route-failure.md): Bug: a trim during a route failure failed the writes of site clients.
 - [trim-hold-lost-at-restart.md](trim-hold-lost-at-restart.md): A restart dropped the trim hold.
 - [two-clocks-far-apart.md](two-clocks-far-apart.md): One clock that was ahead extended lifetimes.
+- [two-sites-without-primary.md](two-sites-without-primary.md): Two sites run, and the shard waits for the third (open).
 - [unblock-lost-in-failover.md](unblock-lost-in-failover.md): Bug: CLIENT UNBLOCK was lost in a failover.
 - [unconfirmed-snapshot.md](unconfirmed-snapshot.md): A replica's unconfirmed snapshot could replace the log.
 - [uncounted-element-bytes.md](uncounted-element-bytes.md): Changes of large elements and long key names were not counted as work.

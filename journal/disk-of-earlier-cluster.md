@@ -31,4 +31,4 @@ Discarding the log with the minority's ID was rejected, because two old disks wo
 ## Cost
 
 New Protobuf fields, which 0.3 ignores. A data node that reaches only one site starts 1 s later. A second `cluster init` needs
-empty directories on all log nodes. A directory that 0.4 has never run on has no ID, and is still not recognized.
+empty directories on all log nodes. A directory that 0.4 has never run on has no ID, and needs [another rule](disk-without-cluster-id.md).

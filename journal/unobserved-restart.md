@@ -20,14 +20,7 @@ behind a partition. One that the member's process closed does not, for as long a
 
 ## What remains
 
-A hypervisor can resume the log process from the image instead of restarting it. If the other holder is down, the third member has
-kept running without the writes, and every copy that knew them is gone, the election still succeeds. Every process that runs is then in the
-state that it would have after a suspension of that machine. Refusing it would stop a shard whenever its data nodes restart while a site
-is down, or two sites are cut off and one returns.
-
-A primary that was suspended with a stopped clock has not timed out, so it resumes without an election. Its `Lead` then counts as the
-verification of a reverted member. A model reviewer lost 100 keys that way, in `suspended_primary_continues_with_reverted_member`, which is an expected
-failure. No fix has been tried. A leader would have to withhold its `Lead` from a restarted member until another machine's clock has shown that its own missed no time.
+This rule alone misses a [log process that resumes from an image](resumed-memory-image.md), and a [copy that was suspended](suspended-observer.md).
 
 A partition of under a second does not end an observation, so the commits of that time are not covered either.
 

@@ -26,7 +26,7 @@ KEELKV_MAP_STRUCT(log::JournalLayout, JournalLayout, size_bytes, salt);
 KEELKV_MAP_PAIR(log::QuarantineId, log::LogManifest, QuarantinedLog, id, log);
 KEELKV_MAP_STRUCT(log::Manifest, Manifest, identity, checkpoint_number, sequence, journal_layout,
                   journal_offset, logs, quarantined_logs, cluster_version, cluster_id,
-                  max_lease_duration);
+                  max_lease_duration, tracks_cluster_id);
 
 template struct ProtobufCodec<log::AcceptorState>;
 template struct ProtobufCodec<log::Manifest>;

@@ -63,6 +63,18 @@ TEST_P(ClusterIdentity, StartingCopiesWaitForSecondSite) {
   require_unchanged_log_and_wipe_disk();
 }
 
+// The disk that log-a1 had before may know epochs that a reverted member has forgotten.
+TEST_P(ClusterIdentity, ElectionWithoutConnectedMemberSkipsEpochs) {
+  start_with_bug("bug_skip_epochs_only_if_disconnected");
+  start_member_on_earlier_disk();
+  for (const auto& node : cluster_->get_data_nodes()) node->kill();
+  run_for(1s);
+  restart_data_nodes();
+  ASSERT_TRUE(commits_within(5s));
+  require(get_session(kSiteB).get_epoch() > log::kMinEpochGap, "the election skips epochs");
+  require_unchanged_log_and_wipe_disk();
+}
+
 TEST_P(ClusterIdentity, CopyReportsThatItHasTrustedTheWrongSite) {
   start_with_bug("bug_ignore_cluster_id");
   start_member_on_earlier_disk();

@@ -105,6 +105,9 @@ TEST_P(ExclusionRule, ExcludedMemberCountsTowardNoCommit) {
 
 TEST_P(ExclusionRule, ExcludedMemberCountsTowardNoLease) {
   start_with_bug("bug_count_excluded_grant");
+  // The restart of log-a1 would also keep its grants from counting.
+  scope_.enable_bug("bug_grant_lease_before_lead");
+  scope_.enable_bug("bug_lead_unverified_member");
   exclude_member_a();
   get_data_node(kSiteB).pause_for(900ms);
   get_log_node(kSiteC).pause_for(900ms);

@@ -59,6 +59,46 @@ TEST_P(ForcedRecovery, WaitsForRequiredMemberThatHasStoppedBeforeRequest) {
   get_session(kSiteA).force_recover({"log-c1"});
 }
 
+TEST_P(ForcedRecovery, ReturningMemberKeepsAdoptedLog) {
+  start_with_bug("bug_delete_adopted_log");
+  const log::Position commit = get_log_node(kSiteC).find_log(kShardId)->get_commit_position();
+  get_log_node(kSiteC).kill();
+  get_log_node(kSiteB).wipe_disk();
+  get_log_node(kSiteB).start();
+  run_for(10s);
+  get_session(kSiteA).force_recover({});
+  ASSERT_TRUE(commits_within(5s));
+  for (const char* name : {"log-a1", "log-b1"}) cluster_->get_network().cut_path(name, "log-c1");
+  get_log_node(kSiteC).start();
+  run_for(1s);
+  require(get_log_node(kSiteC).find_log(kShardId)->get_contents().contains(commit),
+          "log-c1 keeps its records without the help of its peers");
+  for (const char* name : {"log-a1", "log-b1"})
+    cluster_->get_network().restore_path(name, "log-c1");
+}
+
+TEST_P(ForcedRecovery, OutranksRepeatedRecoveriesOfMissingMember) {
+  start_with_bug("bug_count_repeated_recovery");
+  application_->allow_data_loss();
+  const auto force_recovery = [this] {
+    get_log_node(kSiteB).wipe_disk();
+    get_log_node(kSiteB).start();
+    restart_data_nodes();
+    run_for(3s);
+    get_session(kSiteB).force_recover({});
+    EXPECT_TRUE(commits_within(5s));
+    return get_session(kSiteB).get_epoch();
+  };
+  get_log_node(kSiteC).kill();
+  force_recovery();
+  const Epoch discarded_epoch = force_recovery();
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteC).start();
+  require(force_recovery() > discarded_epoch, "the last recovery has the highest epoch");
+  restart_data_nodes();
+  get_log_node(kSiteA).start();
+}
+
 TEST_P(ForcedRecovery, RequestEndsOnceAnotherCopyServes) {
   start_with_bug("bug_keep_force_request");
   get_log_node(kSiteB).kill();

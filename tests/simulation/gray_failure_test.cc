@@ -218,14 +218,14 @@ TEST_F(GrayFailure, BriefDelayAndStoppedConfirmerMoveNothing) {
 
 TEST_F(GrayFailure, NoiseOnAllNodesMovesNothing) {
   start_noise_on_all_nodes();
-  run_for(10min);
+  run_for(20min);
   EXPECT_EQ(handover_epochs_.size(), 0);
 }
 
 TEST_F(GrayFailure, NoiseMovesPrimariesIfTheUsualDelayIsIgnored) {
   scope_.enable_bug("bug_ignore_usual_delay");
   start_noise_on_all_nodes();
-  run_for(10min);
+  run_for(20min);
   EXPECT_GE(handover_epochs_.size(), 4);
 }
 

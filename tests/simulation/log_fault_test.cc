@@ -26,7 +26,7 @@ TEST(LogFaults, CopiesConvergeAfterForcedRecovery) {
   });
 }
 
-// A machine that resumes its process shows no restart, which the simulator cannot model.
+// Stands for a machine that resumes its process and advances its elapsed-time clock.
 RunResult run_with_reverted_machine(std::uint64_t seed) {
   InjectionScope::get_current().enable_bug("bug_trust_unobserved_restart");
   return run_with_faults(seed, make_record_application, DoubleFault::kRevertedMachine);

@@ -20,8 +20,8 @@ class LostCommit : public MutatedLogScenario {
     get_log_node(kSiteB).restore_machine(image);
   }
 
-  // A reverted machine that resumes its process looks as if it had only been suspended. The
-  // simulator can only restart a process, so it hides the restart from the election instead.
+  // Stands for a machine that resumes its process and advances its elapsed-time clock, and so looks
+  // as if the process had only been paused.
   void hide_restarts() { scope_.enable_bug("bug_trust_unobserved_restart"); }
 
   // Leaves a commit that no member knows to be one, and kills the data nodes.
@@ -125,6 +125,74 @@ TEST_P(LostCommit, MemberRemembersCommitThatCopyReported) {
   for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
   run_for(5s);
   get_log_node(kSiteA).start();
+}
+
+TEST_P(LostCommit, FullMemberRemembersCommitThatCopyReported) {
+  start_with_bug("bug_forget_commit_on_full_disk");
+  hide_restarts();
+  lose_commits_on_reverted_member();
+  for (const std::size_t index : {kSiteA, kSiteB}) get_data_node(index).pause_for(500ms);
+  get_log_node(kSiteC).start();
+  get_log_node(kSiteC).limit_disk(0);
+  run_for(2s);
+  get_log_node(kSiteC).kill();
+  get_log_node(kSiteC).limit_disk(std::nullopt);
+  restart_data_nodes();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  run_for(5s);
+  get_log_node(kSiteA).start();
+}
+
+TEST_P(LostCommit, QuarantineStartsBeforeEpochThatWasUsedTwice) {
+  start_with_bug("bug_match_reused_epoch");
+  scope_.enable_bug("bug_reuse_forgotten_epoch");
+  hide_restarts();
+  get_log_node(kSiteC).kill();
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  // This commit precedes the epoch that excludes log-c1.
+  run_for(15ms);
+  lost_commit_ = get_session(kSiteA).get_commit_position();
+  run_for(500ms);
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).restore_machine(image);
+  application_->allow_data_loss();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  restart_data_nodes();
+  run_for(4s);
+  get_log_node(kSiteA).start();
+  run_for(2s);
+  require_quarantine();
+}
+
+TEST_P(LostCommit, RebootedFormerMembersNeedWitnesses) {
+  start_with_bug("bug_elect_rebooted_members_without_witnesses", {.log_nodes_per_site = 2});
+  // This stands for a copy whose seeds are only the former members.
+  scope_.enable_bug("bug_elect_without_silent_node");
+  restore_first_membership(/*wipes_third_member=*/false);
+  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, true);
+  restart_data_nodes();
+  run_for(10s);
+  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, false);
+}
+
+TEST_P(LostCommit, CreatedLogSurvivesPowerLoss) {
+  start_with_bug("bug_report_unsynced_creation");
+  constexpr ShardId kNewShardId = 1;
+  for (const auto& node : cluster_->get_log_nodes()) node->stall_disk_for(1s);
+  bool is_created = false;
+  get_data_node(kSiteA).get_log_client().create_log(
+      kNewShardId,
+      {get_log_node(kSiteA).get_address(), get_log_node(kSiteB).get_address(),
+       get_log_node(kSiteC).get_address()},
+      [&is_created](const Status& status) { is_created = status.has_value(); });
+  ASSERT_TRUE(cluster_->get_scheduler().run_until(60s, [&] { return is_created; }, 10us));
+  std::size_t holder_count = 0;
+  for (const auto& node : cluster_->get_log_nodes()) {
+    node->lose_power();
+    node->start();
+    holder_count += node->find_log(kNewShardId) != nullptr;
+  }
+  require(holder_count == log::kMemberCount, "every member still has the new log");
 }
 
 TEST_P(LostCommit, CopyBlocksElectionByWipedAndRolledBackMembers) {

@@ -148,6 +148,24 @@ void SimulatedLogNode::restore_machine(const MachineImage& image) {
   proof_->synced_sequence = image.synced_sequence;
 }
 
+void SimulatedLogNode::resume_image_after(Duration duration) {
+  scheduler_.schedule(duration,
+                      [this, duration, image = copy_machine(), time = clock_->get_time()] {
+                        restore_machine(image);
+                        clock_->jump_by(time - clock_->get_time());
+                        clock_->shift_unix_time(-duration / 1ms);
+                        process_ = std::move(image_process_);
+                        process_->environment.start_listening();
+                        ++start_count_;
+                        scheduler_.trace("{} resumes from its image", address_.name);
+                      });
+  image_process_ = std::move(process_);
+  image_process_->environment.close_connections();
+  image_process_->thread.pause_for(duration);
+  image_process_->disk_thread.pause_for(duration);
+  start();
+}
+
 bool SimulatedLogNode::has_quarantined(ShardId shard_id, log::Position position) const {
   return is_running() &&
          std::ranges::any_of(process_->storage->get_quarantined_logs(), [&](const auto& log) {

@@ -63,6 +63,9 @@ class SimulatedLogNode {
   void wipe_disk();
   void restore_disk(const log::SimulatedFileSystem& image);
   void restore_machine(const MachineImage& image);
+  // Continues with a new process. After `duration`, the machine resumes from its present state: the
+  // disk, the process and both clocks. Precondition: the node is running.
+  void resume_image_after(Duration duration);
   log::SimulatedFileSystem copy_disk() const { return disk_; }
   MachineImage copy_machine() const {
     return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence};
@@ -107,6 +110,7 @@ class SimulatedLogNode {
   Duration disk_stall_end_{};
   bool loses_power_on_failure_ = false;
   std::unique_ptr<Process> process_;
+  std::unique_ptr<Process> image_process_;  // See resume_image_after().
 };
 
 }  // namespace keelkv::simulation

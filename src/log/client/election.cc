@@ -39,6 +39,17 @@ bool can_force(const MemberReports& reports) {
   return std::ranges::count_if(reports, has_answered) >= std::ptrdiff_t{kQuorumSize};
 }
 
+// Returns true if an earlier forced recovery has left out a member that is still missing. Counting
+// another one would let this branch outrank a later recovery from that member.
+bool is_repeated_recovery(const Membership& membership, const MemberReports& reports) {
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const Member& member = membership[index];
+    if (reports[index] == nullptr && member.discard_epoch != 0 && member.incarnation == 0)
+      return !reach_injection_point("bug_count_repeated_recovery");
+  }
+  return false;
+}
+
 std::size_t count_members(const Membership& membership, const MemberReports& reports,
                           MemberHealth health) {
   std::array<MemberHealth, kMemberCount> healths{};
@@ -48,7 +59,9 @@ std::size_t count_members(const Membership& membership, const MemberReports& rep
 
 bool depends_on_non_voting_member(const Electorate& electorate) {
   const auto& [membership, reports] = electorate;
-  return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize;
+  return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize &&
+         (count_members(membership, reports, MemberHealth::kDamaged) > 0 ||
+          !reach_injection_point("bug_elect_rebooted_members_without_witnesses"));
 }
 
 // Returns the predecessor that `proposed` names as the member at `index`.
@@ -132,8 +145,8 @@ bool has_election_quorum(const Membership& membership, const MemberReports& repo
   return count(MemberHealth::kUnreachable) == 0 && count(MemberHealth::kDamaged) <= 1;
 }
 
-MemberFlags find_unverified_members(const MemberReports& reports,
-                                    const MemberFlags& was_unobserved) {
+MemberFlags find_unverified_members(const MemberReports& reports, const MemberFlags& was_unobserved,
+                                    const MemberFlags& has_missed_time) {
   bool lacks_unobserved_member = false;
   bool has_had_leader = false;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
@@ -143,7 +156,7 @@ MemberFlags find_unverified_members(const MemberReports& reports,
   MemberFlags is_unverified{};
   for (std::size_t index = 0; lacks_unobserved_member && index < kMemberCount; ++index) {
     is_unverified[index] = has_had_leader && was_unobserved[index] && reports[index] != nullptr &&
-                           reports[index]->leader_epoch == 0 &&
+                           (reports[index]->leader_epoch == 0 || has_missed_time[index]) &&
                            !reach_injection_point("bug_trust_unobserved_restart");
   }
   return is_unverified;
@@ -192,6 +205,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.last_bypass_epoch_ = input.last_bypass_epoch;
   election.is_required_ = input.is_required;
   election.was_unobserved_ = input.was_unobserved;
+  election.has_missed_time_ = input.has_missed_time;
   if (!election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
       std::max(find_latest_end(proposed, reports), find_latest_end(proposed, predecessor_reports)) <
           input.missing_commit) {
@@ -203,7 +217,8 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   // This election has to outrank any branch of the log that only a missing member knows.
   if (election.is_forced_ || (highest_epoch > 0 && input.epoch_gap > 0)) {
     std::uint64_t recovery_count = std::uint64_t{highest_epoch} >> kEpochTimeBits;
-    if (election.is_forced_ && !reach_injection_point("bug_force_with_small_epoch_gap"))
+    if (election.is_forced_ && !is_repeated_recovery(proposed, reports) &&
+        !reach_injection_point("bug_force_with_small_epoch_gap"))
       ++recovery_count;
     highest_epoch = std::max(highest_epoch, make_epoch_from_time(recovery_count, input.unix_time));
   }
@@ -364,7 +379,8 @@ EpochHistory Election::get_adopted_history() const {
 bool Election::has_quorum(const Electorate& electorate) const {
   auto [membership, reports] = electorate;
   // An unverified member counts like a rebooted one.
-  const MemberFlags is_unverified = find_unverified_members(reports, was_unobserved_);
+  const MemberFlags is_unverified =
+      find_unverified_members(reports, was_unobserved_, has_missed_time_);
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     if (is_unverified[index]) membership[index].incarnation = 0;
   }

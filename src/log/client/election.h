@@ -48,10 +48,10 @@ bool has_obsolete_data(const Member& member, const LogStatus& status);
 bool has_election_quorum(const Membership& membership, const MemberReports& reports);
 
 // Returns the members that may have been reverted to before a commit that only a missing member
-// shares: they have restarted since they last had a leader, and the copy has observed neither them
-// nor the missing member without a gap.
-MemberFlags find_unverified_members(const MemberReports& reports,
-                                    const MemberFlags& was_unobserved);
+// shares: they have restarted or missed time since they last had a leader, and the copy has
+// observed neither them nor the missing member without a gap.
+MemberFlags find_unverified_members(const MemberReports& reports, const MemberFlags& was_unobserved,
+                                    const MemberFlags& has_missed_time);
 
 // Returns the end of the most recent log in `reports` that is not obsolete.
 Position find_latest_end(const Membership& membership, const MemberReports& reports);
@@ -78,6 +78,7 @@ struct ElectionInput {
   // These members have to promise even if the others form a quorum.
   std::array<bool, kMemberCount> is_required{};
   MemberFlags was_unobserved{};        // See MemberTracker::find_unobserved_members().
+  MemberFlags has_missed_time{};       // See MemberTracker::find_members_with_missed_time().
   UnixMilliseconds unix_time = 0;      // It is a lower bound for an epoch that skips others.
   std::uint64_t epoch_gap = 0;         // This is the number of epochs to skip.
   std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
@@ -146,6 +147,7 @@ class Election {
   std::array<EpochHistory, kParticipantCount> histories_;
   std::array<bool, kMemberCount> is_required_{};
   MemberFlags was_unobserved_{};
+  MemberFlags has_missed_time_{};
   Position own_commit_;
   bool is_by_leader_ = false;
   std::string node_name_;

@@ -57,7 +57,7 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
   input.exclusion = find_inherited_exclusion(input.membership, input.reports);
   input.node_name = context_.get_options().node_name;
   input.last_bypass_epoch = last_bypass_epoch_;
-  input.was_unobserved = members_.find_unobserved_members();
+  members_.add_observations(input);
   input.unix_time = context_.get_environment().get_unix_time();
   std::array<bool, kMemberCount> is_connected{};
   std::ranges::transform(input.membership, is_connected.begin(), [this](const Member& member) {
@@ -67,8 +67,9 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
   if (now < suspicion_end_ && !reach_injection_point("bug_trust_reconnected_member")) {
     input.is_required = is_connected;
   }
-  const bool is_member_missing =
-      std::ranges::count(is_connected, false) > 0 || std::ranges::count(input.reports, nullptr) > 0;
+  const bool is_member_missing = std::ranges::count(is_connected, false) > 0 ||
+                                 (std::ranges::count(input.reports, nullptr) > 0 &&
+                                  !reach_injection_point("bug_skip_epochs_only_if_disconnected"));
   if (!knows_latest_epoch_ && is_member_missing &&
       !reach_injection_point("bug_reuse_forgotten_epoch")) {
     input.epoch_gap = kMinEpochGap + (input.proposer + input.last_used_epoch) % kRandomEpochRange;
@@ -81,8 +82,7 @@ CommitLoss ElectionGuard::get_commit_loss() const {
   if (!membership || !has_election_quorum(*membership, reports)) return {{}, loss_.discarded};
   Position missing = loss_.missing;
   // An unverified member prevents the election that would have found the commit to be missing.
-  const MemberFlags is_unverified =
-      find_unverified_members(reports, members_.find_unobserved_members());
+  const MemberFlags is_unverified = members_.find_unverified_members(reports);
   for (const LogStatus* status : reports) {
     if (status != nullptr && is_unverified != MemberFlags{})
       missing = std::max(missing, status->latest_commit);

@@ -90,6 +90,7 @@ MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
     lease_->record_worker_progress(now);
     if (replicator_) replicator_->set_space_level(members_.compute_space_level());
     check_health(now, is_serving);
+    if (replicator_ && failure_.empty()) verify_members();
     if (replicator_ && failure_.empty()) check_members(now, is_serving);
   }
   MonotonicTime deadline = next_check_time_;
@@ -143,6 +144,8 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
   const Duration timeout = kIsolationTimeoutInLeases * context_.get_options().lease_duration;
   if (replicator_ && replicator_->has_lost_records()) {
     failure_ = "its machine was reverted";
+  } else if (lease_->has_missed_time()) {
+    failure_ = "a log node's clock shows that its own has missed time";
   } else if (now - lease_->get_majority_contact_time() > timeout) {
     failure_ = "no majority of the log nodes has renewed its lease";
   } else if (now - connected_time_ > timeout + context_.get_options().worker_stall_timeout) {
@@ -158,6 +161,19 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
     ++reconfiguration_timeout_count_;
     reach_injection_point("log_raise_timed_out");
     reconfiguration_.reset();
+  }
+}
+
+// A member that has reconnected may have been reverted to before the election of another leader.
+void Leadership::verify_members() {
+  if (!members_.verify_members(replicator_->get_epoch())) {
+    reach_injection_point("log_leader_found_unverified_member");
+    failure_ = "a log node may have been reverted while another is unreachable";
+  }
+  replicator_->apply_verifications();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    lease_->set_grantor_ignored(index,
+                                members_.is_awaiting_verification(connections_[index].get_id()));
   }
 }
 
@@ -214,6 +230,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   input.predecessor_reports = members_.get_predecessor_reports(input.membership);
   input.node_name = context_.get_options().node_name;
   input.last_bypass_epoch = guard_.get_last_bypass_epoch();
+  members_.add_observations(input);
   std::optional<Election> election;
   if (is_move_ready) {
     ElectionInput move_input = input;
@@ -307,6 +324,7 @@ void Leadership::finish_reconfiguration(MonotonicTime now) {
   connections_ = std::move(connections);
   exclusion_ = election.get_prepare().exclusion;
   guard_.record_won_election(election);
+  members_.record_won_election(reconfiguration_->get_start_time());
   restart_lease(election.get_epoch());
   replicator_->start_epoch(election.get_epoch(), membership_, exclusion_, now);
   read_confirmer_.schedule_renewal();

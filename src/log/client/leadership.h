@@ -53,6 +53,7 @@ class Leadership {
   MemberReports get_reports(const Membership& membership) const;
   bool is_waiting_for_commit() const;
   void check_health(MonotonicTime now, bool is_serving);
+  void verify_members();
   void check_members(MonotonicTime now, bool is_serving);
   void start_reconfiguration(bool needs_reconfiguration, bool is_move_ready, MonotonicTime now);
   bool update_move();

@@ -25,7 +25,7 @@ void LeaseKeeper::handle_message(ConnectionId connection, std::string_view bytes
   const std::optional<Message> message = decode_message(bytes);
   const auto* result = message ? std::get_if<LeaseResult>(&message->body) : nullptr;
   if (result == nullptr) return;
-  lease_table_.record_grants(*result);
+  lease_table_.record_grants(*result, environment_.get_time());
   // A thread that lacks CPU time is usually delayed before it sends, and not while it waits.
   path_monitor_.record_answer(connections_.at(connection).node,
                               std::max(environment_.get_time() - result->send_time, timer_delay_));

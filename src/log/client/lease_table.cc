@@ -40,6 +40,7 @@ void Lease::set_membership(Epoch epoch, const Membership& membership) {
   membership_ = membership;
   discard_grants();
   granted_rounds_.fill(0);
+  clock_readings_.fill({});
   contact_times_.fill(MonotonicTime::min());
 }
 
@@ -82,7 +83,7 @@ void Lease::record_grant(const LeaseResult& result, const LeaseClaim& claim) {
   majority_contact_time_ =
       std::max(get_majority_contact_time(), get_majority_value(contact_times_));
   record_reading(result.reading);
-  if (!claim.is_binding) return;
+  if (!claim.is_binding || is_grantor_ignored_[index].load() || has_missed_time()) return;
 
   granted_rounds_[index] = std::max(granted_rounds_[index], result.round);
   quorum_round_ = std::max(get_quorum_round(), get_majority_value(granted_rounds_));
@@ -95,6 +96,16 @@ void Lease::record_grant(const LeaseResult& result, const LeaseClaim& claim) {
       std::max(confirmer_expiries_[index], claim.confirmer.reading.time + duration);
   expiry_ = get_majority_value(local_expiries_);
   confirmer_expiry_ = get_majority_value(confirmer_expiries_);
+}
+
+void Lease::compare_clocks(const LeaseResult& result, MonotonicTime now) {
+  const std::lock_guard lock(mutex_);
+  const auto member = std::ranges::find(membership_, result.incarnation, &Member::incarnation);
+  if (member == membership_.end()) return;
+  ClockReading& reading = clock_readings_[member - membership_.begin()];
+  const ClockReading previous = std::exchange(reading, make_clock_reading(result));
+  if (has_local_clock_missed_time(previous, reading, /*has_reconnected=*/false, now))
+    has_missed_time_ = true;
 }
 
 bool Lease::check_confirmation(const ConfirmationResult& result) {
@@ -137,11 +148,13 @@ std::vector<std::shared_ptr<Lease>> LeaseTable::list_leases() const {
   return leases;
 }
 
-void LeaseTable::record_grants(const LeaseResult& result) const {
+void LeaseTable::record_grants(const LeaseResult& result, MonotonicTime now) const {
   const std::lock_guard lock(mutex_);
   for (const LeaseClaim& claim : result.claims) {
     const auto iterator = leases_.find(claim.proposer);
-    if (iterator != leases_.end()) iterator->second->record_grant(result, claim);
+    if (iterator == leases_.end()) continue;
+    iterator->second->compare_clocks(result, now);
+    iterator->second->record_grant(result, claim);
   }
 }
 

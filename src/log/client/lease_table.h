@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "log/client/clock_reading.h"
 #include "log/client/path_monitor.h"
 #include "log/protocol/messages.h"
 
@@ -33,6 +34,10 @@ class Lease {
   // From now on, only grants for `epoch` from these members count.
   void set_membership(Epoch epoch, const Membership& membership);
   std::array<NodeAddress, kMemberCount> get_nodes() const;
+  // While `is_ignored`, new grants from the member at `index` do not count.
+  void set_grantor_ignored(std::size_t index, bool is_ignored) {
+    is_grantor_ignored_[index].store(is_ignored);
+  }
 
   // From now on, only grants that are bound to `reading.id`, which may be invalid, count.
   void bind_confirmer(const ConfirmerReading& reading);
@@ -45,6 +50,11 @@ class Lease {
   // Returns what to request at `now`, or nothing if the worker has stalled.
   std::optional<LeaseClaim> make_claim(MonotonicTime now) const;
   void record_grant(const LeaseResult& result, const LeaseClaim& claim);
+  // Call this before record_grant(), with the time at which `result` has arrived.
+  void compare_clocks(const LeaseResult& result, MonotonicTime now);
+  // Returns true once a member's clock has shown that the local one has missed time. The holder
+  // would have timed out by then, so no further grant counts.
+  bool has_missed_time() const { return has_missed_time_.load(); }
 
   // Returns until when a majority's grants hold, if the local clock is correct.
   MonotonicTime get_expiry() const { return expiry_.load(); }
@@ -69,6 +79,8 @@ class Lease {
   std::atomic<ReadRound> quorum_round_{0};
   std::atomic<MonotonicTime> majority_contact_time_;
   std::atomic<MonotonicTime> worker_progress_time_;
+  std::array<std::atomic<bool>, kMemberCount> is_grantor_ignored_{};
+  std::atomic<bool> has_missed_time_ = false;
 
   mutable std::mutex mutex_;
   Epoch epoch_ = 0;
@@ -78,6 +90,7 @@ class Lease {
   MemberTimes confirmer_expiries_{};  // These times are on the confirmer's clock.
   MonotonicTime confirmer_expiry_ = MonotonicTime::min();
   std::array<ReadRound, kMemberCount> granted_rounds_{};
+  std::array<ClockReading, kMemberCount> clock_readings_;
   MemberTimes contact_times_{};
 };
 
@@ -89,7 +102,7 @@ class LeaseTable {
   std::vector<std::shared_ptr<Lease>> list_leases() const;
 
   // Passes each claim of `result` to its lease, if that still exists.
-  void record_grants(const LeaseResult& result) const;
+  void record_grants(const LeaseResult& result, MonotonicTime now) const;
 
   // The LeaseKeeper times its paths to these nodes, in addition to those that grant a lease.
   void set_probed_nodes(std::vector<NodeAddress> nodes);

@@ -145,16 +145,16 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (sample.request_time == sample.response_time) {
       context_.record_stopped_clock(sample.response_time);
     }
-    context_.get_lease_table().record_grants(result);
+    context_.get_lease_table().record_grants(result, sample.response_time);
     for (const LeaseClaim& claim : result.claims) {
       if (QuorumSession* session = find_session(claim.shard_id)) {
-        session->handle_clock_sample(connection, sample);
+        session->handle_clock_sample(connection, result, sample);
         session->request_poll();
       }
     }
     if (!result.claims.empty()) return;
     for (const auto& [shard_id, entry] : sessions_) {
-      entry.session->handle_clock_sample(connection, sample);
+      entry.session->handle_clock_sample(connection, result, sample);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 
 #include "base/injection.h"
@@ -68,11 +69,8 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
                            peer->status->sequence >= status.sequence;
   if (is_outdated) return;
   peer->status = status;
-  if (status.leader_epoch != 0) {
-    peer->is_observed = true;
-    peer->unanswered_attempt_count =
-        context_.get_environment().count_unanswered_attempts(connection);
-  }
+  peer->shard_time_offset_ms =
+      status.shard_time - context_.get_environment().get_time().time_since_epoch() / 1ms;
   // The status of a reverted node must not replace the evidence against it.
   SyncMark& mark = peer->sync_mark;
   if (mark.incarnation != status.incarnation || mark.synced_sequence < status.synced_sequence) {
@@ -81,9 +79,19 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
   has_changed_ = true;
 }
 
-void MemberTracker::record_answer(ConnectionId connection, MonotonicTime request_time) {
-  if (Peer* peer = find_peer(connection))
-    peer->answered_time = std::max(peer->answered_time, request_time);
+bool MemberTracker::record_answer(ConnectionId connection, const LeaseResult& result,
+                                  MonotonicTime now) {
+  Peer* peer = find_peer(connection);
+  if (peer == nullptr || result.send_time < peer->reading.request_time) return false;
+  const ClockReading previous = std::exchange(peer->reading, make_clock_reading(result));
+  const bool has_reconnected = previous.request_time < peer->connection_time;
+  if (has_local_clock_missed_time(previous, peer->reading, has_reconnected, now))
+    handle_missed_time(previous.request_time, now);
+  if (result.send_time >= resumption_time_)
+    peer->answered_time = std::max(peer->answered_time, result.send_time);
+  has_changed_ |=
+      previous.request_time < clock_check_time_ && result.send_time >= clock_check_time_;
+  return has_changed_;
 }
 
 void MemberTracker::handle_connection_change(ConnectionId connection) {
@@ -91,7 +99,9 @@ void MemberTracker::handle_connection_change(ConnectionId connection) {
   if (peer == nullptr) return;
   const MonotonicTime now = context_.get_environment().get_time();
   if (context_.is_connected(connection)) {
-    peer->answered_time = now;
+    peer->answered_time = peer->connection_time = now;
+    peer->is_verified = false;
+    start_clock_check(now);
   } else if (std::exchange(peer->answered_time, MonotonicTime::max()) <= now - kMaxObservationGap &&
              !reach_injection_point("bug_ignore_observation_gap")) {
     peer->is_observed = false;
@@ -158,6 +168,7 @@ bool MemberTracker::update() {
   if (!std::exchange(has_changed_, false)) return false;
   update_membership();
   update_peers();
+  start_observations();
   next_observation_time_ = {};
   return true;
 }
@@ -232,6 +243,85 @@ MemberFlags MemberTracker::find_unobserved_members() const {
   return was_unobserved;
 }
 
+MemberFlags MemberTracker::find_members_with_missed_time() const {
+  std::array<const Peer*, kMemberCount> peers{};
+  std::int64_t max_offset_ms = std::numeric_limits<std::int64_t>::min();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const Peer* peer = find_peer((*membership_)[index].node.name);
+    if (peer == nullptr || !peer->status || peer->status->shard_time == 0) continue;
+    peers[index] = peer;
+    max_offset_ms = std::max(max_offset_ms, peer->shard_time_offset_ms);
+  }
+  MemberFlags has_missed_time{};
+  std::ranges::transform(peers, has_missed_time.begin(), [max_offset_ms](const Peer* peer) {
+    return peer != nullptr && !peer->is_verified &&
+           max_offset_ms - peer->shard_time_offset_ms > kMaxMissedTime / 1ms &&
+           !reach_injection_point("bug_ignore_missed_time");
+  });
+  return has_missed_time;
+}
+
+MemberFlags MemberTracker::find_unverified_members(const MemberReports& reports) const {
+  return log::find_unverified_members(reports, find_unobserved_members(),
+                                      find_members_with_missed_time());
+}
+
+void MemberTracker::add_observations(ElectionInput& input) const {
+  input.was_unobserved = find_unobserved_members();
+  // Until the clock check is complete, the copy may have been suspended without knowing it.
+  const MemberReports reports = get_reports();
+  const MemberReports checked_reports = get_checked_reports();
+  bool is_complete = checked_reports != MemberReports{};
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const bool has_restarted = reports[index] != nullptr && reports[index]->leader_epoch == 0;
+    is_complete &= !has_restarted || checked_reports[index] != nullptr;
+  }
+  if (!is_complete) input.was_unobserved.fill(true);
+  input.has_missed_time = find_members_with_missed_time();
+}
+
+bool MemberTracker::is_awaiting_verification(ConnectionId connection) const {
+  return membership_ && std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return peer.connection.get_id() == connection && !peer.is_verified &&
+                  context_.is_connected(connection) &&
+                  find_member_index(*membership_, peer.node.name) &&
+                  !reach_injection_point("bug_lead_unverified_member");
+         });
+}
+
+void MemberTracker::record_won_election(MonotonicTime start_time) {
+  for (Peer& peer : peers_) peer.is_verified |= peer.connection_time <= start_time;
+}
+
+bool MemberTracker::verify_members(Epoch epoch) {
+  const MemberReports reports = get_checked_reports();
+  const auto has_later_leader = [epoch](const LogStatus* status) {
+    return status != nullptr && status->state.followed_epoch > epoch;
+  };
+  if (reports == MemberReports{} || std::ranges::any_of(reports, has_later_leader)) return true;
+  const MemberFlags is_pending = find_unverified_members(reports);
+  const MemberFlags is_unverified = find_unverified_members(get_reports());
+  bool can_continue = true;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] == nullptr) continue;
+    const Member& member = (*membership_)[index];
+    Peer& peer = get_peer(member);
+    peer.is_verified |= !is_pending[index];
+    can_continue &= peer.is_verified || !is_unverified[index] ||
+                    get_member_health(member, reports[index]) != MemberHealth::kVoting;
+  }
+  return can_continue || reach_injection_point("bug_lead_unverified_member");
+}
+
+bool MemberTracker::has_verified_quorum() const {
+  const MemberReports reports = get_checked_reports();
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    count += reports[index] != nullptr && find_peer((*membership_)[index].node.name)->is_verified;
+  }
+  return count >= kQuorumSize;
+}
+
 bool MemberTracker::has_heard_from(ConnectionId connection) const {
   return std::ranges::any_of(peers_, [connection](const Peer& peer) {
     return peer.connection.get_id() == connection && peer.sync_mark.incarnation != 0;
@@ -260,7 +350,7 @@ SessionStatus MemberTracker::summarize() const {
   summary.has_misidentified_cluster = has_misidentified_cluster();
   if (!membership_) return summary;
   const MemberReports reports = get_reports();
-  const MemberFlags is_unverified = find_unverified_members(reports, find_unobserved_members());
+  const MemberFlags is_unverified = find_unverified_members(reports);
   std::optional<Lsn> trim_lsn;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     const Member& member = (*membership_)[index];
@@ -292,9 +382,72 @@ MemberTracker::Peer* MemberTracker::find_peer(ConnectionId connection) {
 
 // A node that has stopped may have run again while a partition was hiding it.
 bool MemberTracker::is_observed(const Peer& peer) const {
-  return peer.is_observed && (context_.get_environment().count_unanswered_attempts(
-                                  peer.connection.get_id()) == peer.unanswered_attempt_count ||
-                              reach_injection_point("bug_ignore_observation_gap"));
+  const Environment& environment = context_.get_environment();
+  const bool has_gap = peer.answered_time <= environment.get_time() - kMaxObservationGap ||
+                       environment.count_unanswered_attempts(peer.connection.get_id()) !=
+                           peer.unanswered_attempt_count;
+  return peer.is_observed && (!has_gap || reach_injection_point("bug_ignore_observation_gap"));
+}
+
+MemberTracker::Peer& MemberTracker::get_peer(const Member& member) {
+  return *std::ranges::find(peers_, member.node.name,
+                            [](const Peer& peer) -> const std::string& { return peer.node.name; });
+}
+
+// The watches leave before the requests for the clocks, so an answer follows a current status.
+void MemberTracker::start_clock_check(MonotonicTime now) {
+  clock_check_time_ = now;
+  has_changed_ = true;
+  schedule_watches();
+  for (const Peer& peer : peers_) {
+    const ConnectionId connection = peer.connection.get_id();
+    if (context_.is_connected(connection)) context_.request_clock_sample(connection);
+  }
+}
+
+// The local clock has missed time after `start_time`. An observation continues only if a connection
+// from before then answers again. One within this machine proves nothing, because both of its ends
+// may have resumed from a memory image.
+void MemberTracker::handle_missed_time(MonotonicTime start_time, MonotonicTime now) {
+  reach_injection_point("log_copy_missed_time");
+  resumption_time_ = now;
+  const LogClientOptions& options = context_.get_options();
+  for (Peer& peer : peers_) {
+    if (peer.status && peer.connection_time <= start_time &&
+        (peer.node.site != options.site ||
+         are_different_machines(peer.status->lease.machine_id, options.machine_id))) {
+      peer.answered_time = MonotonicTime::min();
+    } else {
+      peer.is_observed = peer.is_verified = false;
+    }
+  }
+  start_clock_check(now);
+}
+
+MemberReports MemberTracker::get_checked_reports() const {
+  MemberReports reports = get_reports();
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] == nullptr) continue;
+    const Peer& peer = *find_peer((*membership_)[index].node.name);
+    if (peer.reading.request_time < clock_check_time_) reports[index] = nullptr;
+    count += reports[index] != nullptr;
+  }
+  return count >= kQuorumSize ? reports : MemberReports{};
+}
+
+void MemberTracker::start_observations() {
+  const MemberReports reports = get_checked_reports();
+  if (reports == MemberReports{}) return;
+  const MemberFlags has_missed_time = find_members_with_missed_time();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] == nullptr || reports[index]->leader_epoch == 0 || has_missed_time[index])
+      continue;
+    Peer& peer = get_peer((*membership_)[index]);
+    peer.is_observed = true;
+    peer.unanswered_attempt_count =
+        context_.get_environment().count_unanswered_attempts(peer.connection.get_id());
+  }
 }
 
 void MemberTracker::update_membership() {

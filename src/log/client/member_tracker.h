@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/client/client_context.h"
+#include "log/client/clock_reading.h"
 #include "log/client/election.h"
 #include "log/client/lease_observer.h"
 
@@ -29,6 +30,14 @@ class MemberTracker {
     MonotonicTime answered_time = MonotonicTime::min();
     // This is Environment::count_unanswered_attempts() when `is_observed` was last set.
     std::uint64_t unanswered_attempt_count = 0;
+    ClockReading reading;  // This is the latest one. It outlasts the connection.
+    // This is LogStatus::shard_time minus the local elapsed-time clock at its arrival.
+    std::int64_t shard_time_offset_ms = 0;
+    // A revert of the node's machine after this time would have broken the connection.
+    MonotonicTime connection_time = MonotonicTime::min();
+    // The copy has established, as a leader and since `connection_time`, that the node has
+    // forgotten no commit of another leader.
+    bool is_verified = false;
   };
 
   MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
@@ -41,7 +50,8 @@ class MemberTracker {
   void consult_node(const NodeAddress& node);
 
   void record_status(ConnectionId connection, const LogStatus& status);
-  void record_answer(ConnectionId connection, MonotonicTime request_time);
+  // Returns whether update() has to be called.
+  bool record_answer(ConnectionId connection, const LeaseResult& result, MonotonicTime now);
   void handle_connection_change(ConnectionId connection);
   // The seeds are watched until this is called, because one of them may know later members.
   void record_live_leader() { has_changed_ |= !std::exchange(has_seen_leader_, true); }
@@ -99,6 +109,21 @@ class MemberTracker {
   std::size_t count_intact_members() const;
   // Returns the members that may have acknowledged writes without this copy's knowledge.
   MemberFlags find_unobserved_members() const;
+  // Returns the members whose elapsed-time clock has counted less than another member's since a
+  // leader last sent them its time. Their machines may have resumed from a memory image.
+  MemberFlags find_members_with_missed_time() const;
+  MemberFlags find_unverified_members(const MemberReports& reports) const;
+  // Sets `was_unobserved` and `has_missed_time` of `input`.
+  void add_observations(ElectionInput& input) const;
+
+  // A leader sends nothing to a member, and counts none of its grants, while this returns true.
+  bool is_awaiting_verification(ConnectionId connection) const;
+  // Verifies the nodes that have been connected since `start_time`, when the election began.
+  void record_won_election(MonotonicTime start_time);
+  // Verifies members for the leader of `epoch`. Returns false if a voting member cannot be verified
+  // until an unreachable one returns.
+  bool verify_members(Epoch epoch);
+  bool has_verified_quorum() const;
 
   // Returns true if `connection` has ever delivered a status.
   bool has_heard_from(ConnectionId connection) const;
@@ -112,6 +137,12 @@ class MemberTracker {
   // Returns the sites that report the log, for each cluster ID among the withheld statuses.
   std::map<std::string, std::set<std::string>> list_withheld_sites() const;
   bool is_observed(const Peer& peer) const;
+  Peer& get_peer(const Member& member);
+  void start_clock_check(MonotonicTime now);
+  void handle_missed_time(MonotonicTime start_time, MonotonicTime now);
+  // Returns the statuses of the members that have answered the last clock check, if a quorum has.
+  MemberReports get_checked_reports() const;
+  void start_observations();
   void update_membership();
   void update_peers();
   void summarize_snapshots(SessionStatus& summary) const;
@@ -133,6 +164,10 @@ class MemberTracker {
   // One site is enough to identify the cluster from this time on.
   MonotonicTime identification_deadline_ = MonotonicTime::max();
   std::set<std::string> own_cluster_sites_;  // They have reported the log with the client's ID.
+  // At this time, the copy last asked all nodes for their clocks, to check that its own has run.
+  MonotonicTime clock_check_time_ = MonotonicTime::min() + 1ns;
+  // At this time, the copy last found that its elapsed-time clock had missed time.
+  MonotonicTime resumption_time_ = MonotonicTime::min();
   bool has_seen_leader_ = false;
   bool has_changed_ = true;
   bool has_due_watch_ = false;

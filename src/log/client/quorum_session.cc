@@ -118,10 +118,11 @@ void QuorumSession::update_sampled_connections() {
   }
 }
 
-void QuorumSession::handle_clock_sample(ConnectionId connection, const WallClockSample& sample) {
+void QuorumSession::handle_clock_sample(ConnectionId connection, const LeaseResult& result,
+                                        const WallClockSample& sample) {
+  if (members_.record_answer(connection, result, sample.response_time)) request_poll();
   const auto member = std::ranges::find(sampled_connections_, connection);
   if (member == sampled_connections_.end()) return;
-  members_.record_answer(connection, sample.request_time);
   clock_.record_sample(member - sampled_connections_.begin(), sample);
   listener_.handle_clock_sample();
 }
@@ -291,6 +292,11 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
   watch.leader_epoch = status_.leader_epoch;
   watch.is_gateway = needs_acknowledgements_;
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
+  if (is_leader() && peer.is_verified && members_.has_verified_quorum()) {
+    const Environment& environment = context_.get_environment();
+    watch.shard_time =
+        clock_.compute_time(environment.get_time(), environment.get_unix_time()).now_ms;
+  }
   return watch;
 }
 

@@ -36,7 +36,8 @@ class QuorumSession final : public LogSession {
   void handle_connection_change(ConnectionId connection);
   void handle_confirmation_result(MonotonicTime now);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
-  void handle_clock_sample(ConnectionId connection, const WallClockSample& sample);
+  void handle_clock_sample(ConnectionId connection, const LeaseResult& result,
+                           const WallClockSample& sample);
   void request_poll();
   // Returns when to call it again.
   MonotonicTime poll(MonotonicTime now);

@@ -71,6 +71,7 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
   role_ = Role::kAdopting;
   guard_.record_won_election(election);
+  members_.record_won_election(candidacy_->get_start_time());
   leadership_.emplace(context_, shard_id_, members_, guard_, election, now);
   continue_adoption(now);
 }
@@ -97,7 +98,7 @@ void QuorumSession::continue_adoption(MonotonicTime now) {
   }
   if (!adopted_entries_) {
     adopted_entries_ =
-        std::make_unique<Replicator>(context_, clock_, shard_id_, proposer_, applied_);
+        std::make_unique<Replicator>(context_, clock_, members_, shard_id_, proposer_, applied_);
   }
   adopted_entries_->adopt_history(election.get_adopted_history());
   leadership_->start_epoch(std::move(adopted_entries_), now);
@@ -137,7 +138,7 @@ void QuorumSession::handle_read_result(ConnectionId connection, const ReadResult
     reach_injection_point("log_uncommitted_entry_adopted");
     if (!adopted_entries_) {
       adopted_entries_ =
-          std::make_unique<Replicator>(context_, clock_, shard_id_, proposer_, applied_);
+          std::make_unique<Replicator>(context_, clock_, members_, shard_id_, proposer_, applied_);
     }
     adopted_entries_->adopt_entry(*entry);
   }

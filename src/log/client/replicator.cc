@@ -36,10 +36,12 @@ std::optional<std::size_t> find_site_index(const Membership& membership, std::st
 
 }  // namespace
 
-Replicator::Replicator(ClientContext& context, const ShardClock& clock, ShardId shard_id,
-                       ProposerId proposer, Position commit)
+Replicator::Replicator(ClientContext& context, const ShardClock& clock,
+                       const MemberTracker& members, ShardId shard_id, ProposerId proposer,
+                       Position commit)
     : context_(context),
       clock_(clock),
+      members_(members),
       shard_id_(shard_id),
       proposer_(proposer),
       buffer_(commit),
@@ -165,9 +167,16 @@ bool Replicator::handle_append_result(ConnectionId connection, const AppendResul
 void Replicator::handle_connection_change(ConnectionId connection) {
   for (Stream& stream : streams_) {
     if (stream.connection.get_id() != connection) continue;
-    stream.is_connected = context_.is_connected(connection) && !stream.is_excluded;
+    stream.is_connected = can_send(stream);
     stream.state = StreamState::kRestarting;
     stream.deadline = MonotonicTime::min();
+  }
+}
+
+void Replicator::apply_verifications() {
+  for (const Stream& stream : streams_) {
+    if (stream.is_connected != can_send(stream))
+      handle_connection_change(stream.connection.get_id());
   }
 }
 
@@ -244,9 +253,15 @@ void Replicator::release_entries() {
       buffer_.get_bytes_after(buffer_.get_base().lsn) - buffer_.get_bytes_after(commit_.lsn);
 }
 
+bool Replicator::can_send(const Stream& stream) const {
+  const ConnectionId connection = stream.connection.get_id();
+  return context_.is_connected(connection) && !stream.is_excluded &&
+         !members_.is_awaiting_verification(connection);
+}
+
 Replicator::Stream Replicator::make_stream(const NodeAddress& node, Incarnation incarnation) {
   Stream stream{.connection = ConnectionHandle(context_, node), .incarnation = incarnation};
-  stream.is_connected = context_.is_connected(stream.connection.get_id());
+  stream.is_connected = can_send(stream);
   return stream;
 }
 

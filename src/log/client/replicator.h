@@ -7,14 +7,15 @@
 
 #include "log/client/client_context.h"
 #include "log/client/entry_buffer.h"
+#include "log/client/member_tracker.h"
 
 namespace keelkv::log {
 
 class Replicator {
  public:
   // `commit` is the end of the committed entries that the leader has applied.
-  Replicator(ClientContext& context, const ShardClock& clock, ShardId shard_id, ProposerId proposer,
-             Position commit);
+  Replicator(ClientContext& context, const ShardClock& clock, const MemberTracker& members,
+             ShardId shard_id, ProposerId proposer, Position commit);
 
   const EntryBuffer& get_buffer() const { return buffer_; }
   Epoch get_epoch() const { return epoch_; }
@@ -78,6 +79,8 @@ class Replicator {
   // Returns whether the commit position has advanced.
   bool handle_append_result(ConnectionId connection, const AppendResult& result, MonotonicTime now);
   void handle_connection_change(ConnectionId connection);
+  // Starts the streams of members that have been verified, and stops those that no longer are.
+  void apply_verifications();
 
   // Sends new entries, repeats what seems lost, and returns when to call it again.
   MonotonicTime poll(MonotonicTime now);
@@ -103,7 +106,7 @@ class Replicator {
     std::optional<ConnectionHandle> predecessor_connection;
     Incarnation incarnation = 0;
     bool is_excluded = false;
-    // This is never true for an excluded member, which receives nothing.
+    // This is never true for an excluded or unverified member, which receives nothing.
     bool is_connected = false;
     std::optional<Lsn> acknowledged_lsn;  // See Lead::acknowledged_lsn.
     StreamState state = StreamState::kRestarting;
@@ -119,6 +122,7 @@ class Replicator {
   };
 
   bool is_learner(const Stream& stream) const { return &stream == streams_.data() + kMemberCount; }
+  bool can_send(const Stream& stream) const;
   Stream make_stream(const NodeAddress& node, Incarnation incarnation);
   MonotonicTime poll_stream(Stream& stream, MonotonicTime now);
   bool send_entries(Stream& stream, MonotonicTime now);
@@ -131,6 +135,7 @@ class Replicator {
 
   ClientContext& context_;
   const ShardClock& clock_;
+  const MemberTracker& members_;
   const ShardId shard_id_;
   const ProposerId proposer_;
   EntryBuffer buffer_;

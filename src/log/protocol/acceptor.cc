@@ -141,7 +141,8 @@ bool Acceptor::discard_unreadable_entries(Lsn first_lsn) {
 void Acceptor::record_reported_commit(Position position) {
   if (log_ == nullptr || state_.is_tombstone() ||
       position <= std::max(log_->get_end(), state_.reported_commit) ||
-      !storage_.can_append_despite_low_space()) {
+      !storage_.can_append_despite_low_space() ||
+      (reach_injection_point("bug_forget_commit_on_full_disk") && !storage_.can_append(0))) {
     return;
   }
   AcceptorState state = state_;
@@ -267,7 +268,9 @@ std::optional<LeaseClaim> Acceptor::renew_lease(LeaseClaim claim, MonotonicTime 
     lease_.bind_confirmer(claim.epoch, claim.confirmer);
     extend_lease(now);
   }
-  claim.is_binding = claim.is_binding && is_voting();
+  // After a restart, the promise may stem from a reverted machine, so a leader verifies it first.
+  claim.is_binding = claim.is_binding && is_voting() &&
+                     (leader_epoch_ != 0 || reach_injection_point("bug_grant_lease_before_lead"));
   return claim;
 }
 
@@ -306,6 +309,14 @@ void Acceptor::write_state(const AcceptorState& state) {
 // Discards the log if the leader's log does not continue it. Returns false if the leader has to be
 // refused instead, because its election would have adopted this log and it has committed nothing.
 bool Acceptor::reconcile_with_leader(const Lead& lead, bool is_obsolete) {
+  // A forced recovery has adopted all of this log, whose only other copy may be corrupt.
+  if (is_obsolete && find_own_member(lead.membership) != nullptr && log_->get_end().lsn > 0 &&
+      lead.history.contains(log_->get_end()) && !find_conflicting_commit(*log_, lead.history) &&
+      !reach_injection_point("bug_delete_adopted_log")) {
+    reach_injection_point("log_kept_after_forced_recovery");
+    mark_damaged();
+    return true;
+  }
   if (!is_obsolete && !may_have_lost_commit(*log_, state_.followed_epoch, lead.history)) {
     const std::optional<Position> conflict = find_conflicting_commit(*log_, lead.history);
     if (!conflict) return true;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/injection.h"
 
 namespace keelkv::log {
 
@@ -24,8 +25,9 @@ Lsn EpochHistory::find_common_lsn(const EpochHistory& other, Lsn other_end_lsn) 
     const auto shared = std::ranges::find(starts, start.epoch, &EpochStart::epoch);
     // After a machine was reverted, two leaders can have used one epoch. Only the oldest entry of a
     // history may begin later than its epoch did.
-    if (shared != starts.end() && (shared->first_lsn == start.first_lsn ||
-                                   shared == starts.begin() || &start == &other.starts.front())) {
+    if (shared != starts.end() &&
+        (shared->first_lsn == start.first_lsn || shared == starts.begin() ||
+         &start == &other.starts.front() || reach_injection_point("bug_match_reused_epoch"))) {
       return shared + 1 == starts.end() ? last_lsn : std::min(last_lsn, shared[1].first_lsn - 1);
     }
     last_lsn = start.first_lsn - 1;

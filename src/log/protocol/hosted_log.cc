@@ -14,6 +14,8 @@ constexpr std::size_t kMaxReadBytes = 1 * kMiB;
 
 // Followers repeat their Watch every second.
 constexpr Duration kReaderTimeout = 3s;
+// The sender of a Watch that follows a longer silence may have been suspended with stopped clocks.
+constexpr Duration kMaxLeaderWatchInterval = 2s;
 
 }  // namespace
 
@@ -168,7 +170,8 @@ void HostedLog::handle_creation(const CreateLog& request) {
 // The creator activates the shard on this answer. A member that lost the log in a reboot afterwards
 // would count as a lost disk.
 void HostedLog::handle_status_request(ConnectionId connection, const StatusRequest& request) {
-  if (creation_sequence_ > context_.storage.get_synced_sequence()) {
+  if (creation_sequence_ > context_.storage.get_synced_sequence() &&
+      !reach_injection_point("bug_report_unsynced_creation")) {
     deferred_status_requests_[connection] = request;
     return;
   }
@@ -225,7 +228,12 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   acceptor_.record_reported_commit(watch.commit);
   auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
-  watcher->watch_time = context_.environment.get_time();
+  const MonotonicTime now = context_.environment.get_time();
+  if (watch.shard_time != 0 && watch.leader_epoch == acceptor_.get_accepted_epoch() &&
+      watcher->watch_time > now - kMaxLeaderWatchInterval) {
+    shard_time_offset_ms_ = watch.shard_time - now.time_since_epoch() / 1ms;
+  }
+  watcher->watch_time = now;
   watcher->gateway_lsn = watch.is_gateway ? watch.commit.lsn : Lsn();
   watcher->is_member = watch.is_member;
   watcher->leader_epoch = watch.leader_epoch;
@@ -363,6 +371,8 @@ LogStatus HostedLog::make_status() {
   LogStatus status = acceptor_.get_status(now);
   status.has_explicit_machine = context_.options.has_explicit_machine;
   status.sequence = context_.make_status_sequence(now);
+  status.shard_time = shard_time_offset_ms_ ? *shard_time_offset_ms_ + now.time_since_epoch() / 1ms
+                                            : context_.environment.get_unix_time();
   for (const Watcher& watcher : watchers_) {
     status.watcher_epoch = std::max(status.watcher_epoch, watcher.leader_epoch);
     // The choice must not depend on the order in which the watchers have connected.

@@ -80,6 +80,9 @@ struct LogStatus {
   std::string cluster_id;   // See LogStorage::get_cluster_id().
   bool is_snapshot_corrupt = false;
   bool has_explicit_machine = false;  // The node's configuration sets `machine`.
+  // This is the last Watch::shard_time plus the node's elapsed time since, or its wall clock if it
+  // has received none. Release 0.3 leaves it 0.
+  UnixMilliseconds shard_time = 0;
 };
 
 // Asks for the status once.
@@ -121,6 +124,7 @@ struct Watch {
   Epoch leader_epoch = 0;
   std::string cluster_id;   // The copy belongs to this cluster. It is empty if that is unknown.
   bool is_gateway = false;  // The copy forwards requests, and needs their receipts from the log.
+  UnixMilliseconds shard_time = 0;  // It is 0 unless the copy leads and has verified the member.
 };
 
 struct Unwatch {

@@ -55,6 +55,8 @@ class DiskStorage final : public LogStorage {
   // Has the next checkpoint store `cluster_id`. Once the directory has a log, its ID is final: the
   // call fails for another ID, and ignores an empty one.
   Status bind_to_cluster(const std::string& cluster_id);
+  // Returns true if release 0.3 or earlier wrote the logs, and no ID has been bound since.
+  bool predates_cluster_ids() const { return state_->predates_cluster_ids(); }
 
   Duration get_max_lease_duration() const override { return state_->get_max_lease_duration(); }
 

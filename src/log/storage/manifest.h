@@ -83,8 +83,9 @@ struct Manifest {
   std::vector<LogManifest> logs;
   std::map<QuarantineId, LogManifest> quarantined_logs;
   ClusterVersion cluster_version = ClusterVersion::k1;
-  std::string cluster_id;         // See LogStorage::get_cluster_id().
-  Duration max_lease_duration{};  // See LogStorage::get_max_lease_duration().
+  std::string cluster_id;          // See LogStorage::get_cluster_id().
+  Duration max_lease_duration{};   // See LogStorage::get_max_lease_duration().
+  bool tracks_cluster_id = false;  // This is the negation of DiskStorage::predates_cluster_ids().
 };
 
 inline constexpr std::array kManifestNames = {"manifest-0", "manifest-1"};

@@ -185,7 +185,8 @@ class Recovery {
                                           .quarantined_logs = state.copy_quarantined_manifests(),
                                           .cluster_version = state.get_cluster_version(),
                                           .cluster_id = state.get_cluster_id(),
-                                          .max_lease_duration = state.get_max_lease_duration()}};
+                                          .max_lease_duration = state.get_max_lease_duration(),
+                                          .tracks_cluster_id = !state.predates_cluster_ids()}};
     result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
                                                        options_.journal_bytes,
                                                        options_.max_writeback_thread_count);

@@ -29,7 +29,11 @@ class StorageState {
     cluster_version_ = std::max(cluster_version_, version);
   }
   const std::string& get_cluster_id() const { return cluster_id_; }
-  void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
+  void set_cluster_id(std::string cluster_id) {
+    cluster_id_ = std::move(cluster_id);
+    predates_cluster_ids_ = false;
+  }
+  bool predates_cluster_ids() const { return predates_cluster_ids_; }
   Duration get_max_lease_duration() const { return max_lease_duration_; }
   // Call once the leases of all earlier runs have expired.
   void forget_earlier_leases() { max_lease_duration_ = get_options().lease_duration; }
@@ -70,6 +74,7 @@ class StorageState {
   NodeIdentity identity_;
   ClusterVersion cluster_version_;
   std::string cluster_id_;
+  bool predates_cluster_ids_;
   Duration max_lease_duration_;
   LogMap logs_;
   QuarantineMap quarantined_logs_;

@@ -87,7 +87,8 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .quarantined_logs = state_.copy_quarantined_manifests(),
                             .cluster_version = state_.get_cluster_version(),
                             .cluster_id = state_.get_cluster_id(),
-                            .max_lease_duration = state_.get_max_lease_duration()};
+                            .max_lease_duration = state_.get_max_lease_duration(),
+                            .tracks_cluster_id = !state_.predates_cluster_ids()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
     covered_large_entry_bytes_ = large_entries_.get_written_bytes();
   }

@@ -1,8 +1,8 @@
 """A primary on a suspended virtual machine does not continue with a reverted log node.
 
-1. Make data-c1 the primary, and take an image of log-b1's machine. Pause and isolate site c.
-   The clocks of data-c1 stop meanwhile (the trigger).
-2. Write 100 keys in sites a and b.
+1. Make data-c1 the primary. Pause and isolate site c. The clocks of data-c1 stop meanwhile (the
+   trigger).
+2. Take an image of log-b1's machine. Write 100 keys in sites a and b.
 3. Kill sites a and b, revert log-b1 to the image, restart its process, and resume site c.
 4. Expected: no key reads as missing, and all read back once site a returns.
 """
@@ -13,22 +13,20 @@ from regression.documented.cluster_helpers import Clocks
 from regression.log.log_faults import LogCluster, MachineImage
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 
-KNOWN_ISSUE = "suspended primary continues with reverted member"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     with Clocks() as clocks, LogCluster() as cluster:
         cluster.run_cluster("failover", "--shard", 0, "--to", "data-c1")
         cluster.write_keys("old", 10)
         cluster.wait_until_replicated()
-        time.sleep(3)  # A later journal record would reveal the revert to data-c1.
-        image = MachineImage(cluster, "log-b1")
-        time.sleep(1)
+        # Their restart leaves no connection on which the relay could only delay the writes.
+        cluster.run_local("kill", "data-a1", "data-b1")
         stopped_names = () if IS_CONTROL else ("data-c1",)
         cluster.run_local("pause", "c")
         clocks.stop_clocks(*stopped_names)
         cluster.run_local("isolate", "c")
+        image = MachineImage(cluster, "log-b1")
+        cluster.run_local("start", "data-a1", "data-b1")
         time.sleep(3)
         all_seeds, cluster.seeds = cluster.seeds, cluster.seeds[:2]
         keys = cluster.write_keys("new", 100)

@@ -1,0 +1,234 @@
+// This file tests machines whose clocks miss time: suspended ones, and those that resume from a
+// memory image. In each loss scenario, log-b1 and log-c1 commit alone, and log-b1 then forgets it.
+#include "simulation/log_scenario.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr Duration kMissedTime = 6s;
+
+void suspend_machine(auto& node, Duration duration) {
+  node.pause_for(duration);
+  node.get_clock().stop_for(duration);
+  node.get_clock().stop_unix_time_for(duration);
+}
+
+class Suspension : public MutatedLogScenario {
+ protected:
+  // Returns 500 ms before kMissedTime has passed, with log-c1 and the other data nodes stopped.
+  void commit_without_site_a() {
+    cluster_->set_site_isolated("a", true);
+    // A restart leaves no connection on which the partition could only delay the commits.
+    for (const std::size_t index : {kSiteB, kSiteC}) {
+      get_data_node(index).kill();
+      get_data_node(index).start(*application_);
+    }
+    const Lsn commit_lsn = get_history().get_commit_lsn();
+    run_for(kMissedTime - 500ms);
+    ASSERT_GT(get_history().get_commit_lsn(), commit_lsn + 100);
+    for (const std::size_t index : {kSiteB, kSiteC}) get_data_node(index).kill();
+    get_log_node(kSiteC).kill();
+  }
+
+  void revert_member_while_data_node_is_suspended(bool suspends_log_node = false) {
+    // Data-a1 must have seen no journal record that the image lacks.
+    const MachineImage image = get_log_node(kSiteB).copy_machine();
+    suspend_machine(get_data_node(kSiteA), kMissedTime);
+    if (suspends_log_node) suspend_machine(get_log_node(kSiteA), kMissedTime);
+    // The restarts close the connections of data-a1, which then reconnects as soon as it resumes.
+    for (const std::size_t index : {kSiteB, kSiteC}) {
+      get_log_node(index).kill();
+      get_log_node(index).start();
+    }
+    cluster_->set_site_isolated("a", true);
+    run_for(kMissedTime - 500ms);
+    for (const std::size_t index : {kSiteB, kSiteC}) get_data_node(index).kill();
+    get_log_node(kSiteC).kill();
+    get_log_node(kSiteB).restore_machine(image);
+    get_log_node(kSiteB).get_clock().jump_by(500ms - kMissedTime);
+    get_log_node(kSiteB).start();
+    end_isolation();
+  }
+
+  // Log-a1 receives nothing that the stopped data nodes have sent during the isolation.
+  void end_isolation() {
+    for (const char* name : {"data-b1", "data-c1"})
+      cluster_->get_network().cut_path(name, "log-a1");
+    cluster_->set_site_isolated("a", false);
+  }
+
+  void restart_holder_later() {
+    run_for(10s);
+    get_log_node(kSiteC).start();
+    run_for(3s);
+    for (const char* name : {"data-b1", "data-c1"})
+      cluster_->get_network().restore_path(name, "log-a1");
+  }
+};
+
+TEST_P(Suspension, LeaderDoesNotContinueWithRevertedMember) {
+  start_with_bug("bug_lead_unverified_member", {.shared_machine_sites = {"a"}});
+  revert_member_while_data_node_is_suspended(/*suspends_log_node=*/true);
+  restart_holder_later();
+}
+
+TEST_P(Suspension, LeaderWaitsForSlowHolder) {
+  start_with_bug("bug_lead_unverified_member", {.shared_machine_sites = {"a"}});
+  revert_member_while_data_node_is_suspended(/*suspends_log_node=*/true);
+  get_log_node(kSiteC).start();
+  get_log_node(kSiteC).pause_for(900ms);
+  restart_holder_later();
+}
+
+TEST_P(Suspension, RevertedMemberGrantsNoLease) {
+  start_with_bug("bug_grant_lease_before_lead");
+  get_log_node(kSiteC).kill();
+  run_for(1s);
+  get_log_node(kSiteB).kill();
+  // The worker, which would verify the member, stalls while the lease thread renews.
+  get_data_node(kSiteA).stall_worker_for(250ms);
+  run_for(10ms);
+  const auto lease = get_data_node(kSiteA).get_lease_table().list_leases().front();
+  const MonotonicTime expiry = lease->get_expiry();
+  get_log_node(kSiteB).start();
+  run_for(200ms);
+  require(lease->get_expiry() <= expiry, "the lease is not extended");
+  get_log_node(kSiteC).start();
+}
+
+TEST_P(Suspension, LeaderThatSharesMachineWithLogNodeUsesWallClockOfRevertedMember) {
+  start_with_bug("bug_observe_with_local_clock", {.shared_machine_sites = {"a"}});
+  revert_member_while_data_node_is_suspended(/*suspends_log_node=*/true);
+  restart_holder_later();
+}
+
+TEST_P(Suspension, LeaderUsesThirdClockIfWallClockIsRevertedToo) {
+  start_with_bug("bug_observe_with_local_clock");
+  revert_member_while_data_node_is_suspended();
+  get_log_node(kSiteB).get_clock().shift_unix_time(-kMissedTime / 1ms);
+  restart_holder_later();
+  get_log_node(kSiteB).get_clock().reset_unix_time();
+}
+
+TEST_P(Suspension, ReplicaHasNotObservedRestart) {
+  start_with_bug("bug_observe_with_local_clock");
+  get_data_node(kSiteA).get_application().start_handover(kShardId, "data-b1");
+  run_for(1s);
+  revert_member_while_data_node_is_suspended();
+  restart_holder_later();
+}
+
+TEST_P(Suspension, MemberThatResumesFromImageNeedsThirdMember) {
+  start_with_bug("bug_ignore_missed_time");
+  get_log_node(kSiteB).resume_image_after(kMissedTime + 1s);
+  run_for(1s);
+  get_data_node(kSiteA).kill();
+  commit_without_site_a();
+  end_isolation();
+  run_for(1s);
+  get_log_node(kSiteB).get_clock().reset_unix_time();
+  get_data_node(kSiteA).start(*application_);
+  run_for(3s);
+  require(get_session(kSiteA).get_status().members[kSiteB].health == log::MemberHealth::kRecovering,
+          "the status explains why");
+  restart_holder_later();
+}
+
+INSTANTIATE_TEST_SUITE_P(, Suspension, testing::Bool(), Suspension::get_run_name);
+
+// Site a misses the commits of sites b and c. Log-b1 then forgets them, and log-c1 returns late.
+RunResult run_with_suspension(std::uint64_t seed) {
+  ClusterOptions options;
+  if (seed % 2 == 1) options.shared_machine_sites = {"a"};
+  Cluster cluster(seed, options);
+  Scheduler& scheduler = cluster.get_scheduler();
+  Network& network = cluster.get_network();
+  network.conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
+  RecordApplication application(cluster, {.mean_write_interval = 20ms});
+  cluster.start(application);
+  scheduler.run_until(2s);
+  if (SimulatedDataNode* leader = cluster.find_leader(kShardId); scheduler.draw_chance(0.3))
+    leader->get_application().start_handover(kShardId, "data-b1");
+  scheduler.run_until(scheduler.draw_duration(1s, 2s));
+
+  const Duration missed_time = scheduler.draw_duration(3s, 8s);
+  SimulatedLogNode& reverted = cluster.get_log_node(kSiteB);
+  SimulatedLogNode& holder = cluster.get_log_node(kSiteC);
+  const MachineImage image = reverted.copy_machine();
+  suspend_machine(cluster.get_data_node(kSiteA), missed_time);
+  const bool has_third_clock = options.shared_machine_sites.empty();
+  const bool resumes_process = has_third_clock && scheduler.draw_chance(0.6);
+  if (!has_third_clock) suspend_machine(cluster.get_log_node(kSiteA), missed_time);
+  if (resumes_process) reverted.resume_image_after(missed_time - 100ms);
+  cluster.set_site_isolated("a", true);
+  scheduler.run_until(missed_time - 200ms);
+
+  for (const std::size_t index : {kSiteB, kSiteC}) {
+    cluster.get_data_node(index).kill();
+    network.cut_path(cluster.get_data_node(index).get_name(), "log-a1");
+  }
+  scheduler.draw_chance(0.5) ? holder.kill() : holder.lose_power();
+  if (!resumes_process) {
+    reverted.restore_machine(image);
+    reverted.get_clock().jump_by(200ms - missed_time);
+  }
+  scheduler.run_until(150ms);
+  cluster.set_site_isolated("a", false);
+  // A broken connection is noticed before it times out if the peer's kernel resets it.
+  for (int count = 0; count < 8; ++count) {
+    scheduler.schedule(scheduler.draw_duration(50ms, 200ms),
+                       [&cluster] { cluster.get_data_node(kSiteA).reset_random_connection(); });
+  }
+  scheduler.schedule(scheduler.draw_duration({}, 300ms), [&reverted] { reverted.start(); });
+  scheduler.schedule(scheduler.draw_log_uniform_duration(50ms, 5s), [&holder] { holder.start(); });
+  scheduler.run_until(8s);
+  for (const char* name : {"data-b1", "data-c1"}) network.restore_path(name, "log-a1");
+  for (const auto& node : cluster.get_data_nodes()) node->start(application);
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+TEST(SuspensionFaults, HistoryIsConsistentAndRecovers) {
+  expect_seeds_pass({.first = 0, .count = 50}, run_with_suspension);
+}
+
+TEST(SuspensionFaults, BugsAreFound) {
+  for (const char* bug :
+       {"bug_lead_unverified_member", "bug_observe_with_local_clock", "bug_ignore_missed_time"}) {
+    expect_bug_is_found(bug, 500, run_with_suspension);
+  }
+}
+
+TEST_F(LogScenario, SuspendedLeaderServesAgainWhileSiteIsUnreachable) {
+  start({.shared_machine_sites = {"b"}});
+  cluster_->set_site_isolated("c", true);
+  run_for(3s);
+  suspend_machine(get_data_node(kSiteA), kMissedTime);
+  get_data_node(kSiteB).kill();
+  run_for(kMissedTime);
+  EXPECT_TRUE(commits_within(3s));
+  cluster_->set_site_isolated("c", false);
+}
+
+TEST_F(LogScenario, SoleSourceVerifiesSuspendedMemberWhileSiteIsUnreachable) {
+  start();
+  cluster_->set_site_isolated("c", true);
+  run_for(3s);
+  suspend_machine(get_log_node(kSiteB), kMissedTime);
+  run_for(kMissedTime);
+  EXPECT_TRUE(commits_within(3s));
+  cluster_->set_site_isolated("c", false);
+}
+
+TEST_F(LogScenario, WrongWallClockOfMemberDoesNotDelayFirstElection) {
+  start();
+  get_log_node(kSiteB).get_clock().shift_unix_time(-60'000);
+  get_log_node(kSiteC).kill();
+  restart_data_nodes();
+  EXPECT_TRUE(commits_within(3s));
+  get_log_node(kSiteC).start();
+}
+
+}  // namespace
+}  // namespace keelkv::simulation
