@@ -18,3 +18,6 @@ A push that executes before the close has reached the primary still goes to that
 
 **Corrections.** A second model tester found two gaps. A pop behind another request that had waited is now abandoned too (`blpop_behind_waiting_write_pops_for_closed_connection.py`).
 `CLIENT KILL` used an outdated count of unsent bytes, and looked only at the oldest request (`killed_client_with_pipeline_loses_element.py`).
+
+A third tester showed a cost of that correction: `AUTH`, `RPUSH`, `BLPOP`, `SET` and a half-close, as from `nc -N`, end at the `BLPOP`, because `AUTH` waits for its confirmation round.
+Exempting that wait was rejected. It can last seconds behind a partition, and the pop of a client that has given up would then lose its element.
