@@ -99,6 +99,22 @@ TEST_P(ForcedRecovery, OutranksRepeatedRecoveriesOfMissingMember) {
   get_log_node(kSiteA).start();
 }
 
+// Log-a1 would be a sole source, but its restart was not observed. The other members are empty.
+TEST_P(ForcedRecovery, ReplacesElectionWithUnverifiedSoleSource) {
+  start_with_bug("bug_verify_with_excluded_member");
+  cluster_->set_site_isolated("c", true);
+  run_for(3s);
+  get_log_node(kSiteA).pause_for(5s);
+  run_for(3s);
+  get_log_node(kSiteA).kill();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).wipe_disk();
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  cluster_->set_site_isolated("c", false);
+  run_for(3s);
+  get_session(kSiteB).force_recover({});
+  require(commits_within(5s), "the shard recovers");
+}
+
 TEST_P(ForcedRecovery, RequestEndsOnceAnotherCopyServes) {
   start_with_bug("bug_keep_force_request");
   get_log_node(kSiteB).kill();

@@ -378,16 +378,18 @@ EpochHistory Election::get_adopted_history() const {
 
 bool Election::has_quorum(const Electorate& electorate) const {
   auto [membership, reports] = electorate;
-  // An unverified member counts like a rebooted one.
-  const MemberFlags is_unverified =
-      find_unverified_members(reports, was_unobserved_, has_missed_time_);
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    if (is_unverified[index]) membership[index].incarnation = 0;
-  }
   const std::optional<Exclusion>& exclusion = prepare_.exclusion;
   MemberReports counted = reports;
   for (std::size_t index = 0; exclusion && index < kMemberCount; ++index) {
     if (exclusion->excludes(index)) counted[index] = nullptr;
+  }
+  // An unverified member counts like a rebooted one. An excluded one never promises, so its
+  // status verifies no other.
+  const MemberFlags is_unverified = find_unverified_members(
+      reach_injection_point("bug_verify_with_excluded_member") ? reports : counted, was_unobserved_,
+      has_missed_time_);
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (is_unverified[index]) membership[index].incarnation = 0;
   }
   if (!has_election_quorum(membership, counted)) {
     return exclusion &&
