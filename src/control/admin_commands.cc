@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "control/control_node.h"
 #include "control/planning/planner.h"
+#include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
 #include "control/status_report.h"
@@ -218,6 +219,7 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
                       "node {} has a newer cluster map and newer users; address that node",
                       copy->node);
   }
+  if (id != kSystemShardId) KEELKV_RETURN_IF_ERROR(check_slot_recipients(node.get_map(), view, id));
   // A forced election adopts the most recent log or snapshot, and every copy beyond it rebuilds.
   const std::optional<LocatedCopy> replica = view.find_unsaved_replica(id);
   const CopyCommand command =

@@ -151,7 +151,10 @@ std::optional<LocatedCopy> ClusterView::find_unsaved_replica(ShardId shard_id) c
     if (copy->is_stalled) continue;
     for (const log::MemberStatus& member : copy->log_members) {
       if (!is_available(member.node.name)) continue;
-      stored_end = std::max(stored_end, order.make_key(member.end));
+      // The other members cannot copy a log beyond a corrupt entry.
+      if (!get_node(member.node.name).has_damaged_files) {
+        stored_end = std::max(stored_end, order.make_key(member.end));
+      }
       if (member.snapshot_lsn != copy->snapshot_lsn) continue;
       stored_end = std::max(stored_end, order.make_key({copy->snapshot_epoch, copy->snapshot_lsn}));
     }

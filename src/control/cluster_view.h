@@ -40,6 +40,7 @@ struct NodeView {
   // Log nodes only; see log::LogNodeStatus.
   ClusterVersion stored_version = ClusterVersion::k1;
   std::set<std::string> outdated_peers;
+  bool has_damaged_files = false;
 
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;
@@ -71,6 +72,8 @@ struct LocatedCopy {
 
 struct ClusterView {
   std::map<std::string, NodeView, std::less<>> nodes;
+  // The logs of each reachable log node that the configuration file has, but the map does not.
+  std::map<std::string, std::vector<ShardId>> unmapped_node_logs = {};
   // If this is false, only reachability and what routing depends on are current; see
   // StatusExchange.
   bool has_current_details = true;

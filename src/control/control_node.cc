@@ -364,6 +364,7 @@ void ControlNode::run_update() {
   peers_.set_nodes(nodes);
   if (has_unpublished_map() && map.is_initialized()) {
     system_log_.get_session().set_seeds(list_log_nodes(nodes));
+    peers_.probe_unmapped_nodes(map, list_known_log_nodes(map, configuration_));
   }
   system_log_.set_eligible(may_be_controller(map, view_, self_));
 
@@ -466,6 +467,9 @@ void ControlNode::execute_command(CopyCommand command) {
     }
     return is_system_shard ? system_log_.request_snapshot()
                            : host_.request_snapshot(command.shard_id);
+  }
+  if (is_system_shard && std::holds_alternative<ForceRecover>(command.operation)) {
+    system_log_.set_recovery_unrecorded(true);
   }
   if (is_system_shard) return operate_on_session(system_log_.get_session(), command.operation);
   host_.run_on_copy(command.shard_id,

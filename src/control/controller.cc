@@ -8,6 +8,7 @@
 #include "control/planning/map_requests.h"
 #include "control/planning/planner.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 
 namespace keelkv::control {
 namespace {
@@ -86,6 +87,11 @@ void Controller::run_step(MonotonicTime now) {
   if (!requests_.empty()) return propose_next_request();
   const ClusterMap& map = dependencies_.system_log.get_map();
   if (!map.is_initialized()) return;
+  if (has_unverified_slots(map)) dependencies_.system_log.set_recovery_unrecorded(false);
+  if (dependencies_.system_log.is_recovery_unrecorded()) {
+    return dependencies_.system_log.propose({make_unverified_slots_entry()},
+                                            [](const Result<Lsn>&) {});
+  }
 
   const PlanningInput input{dependencies_.view, dependencies_.settings, now, start_time_,
                             last_change_time_};

@@ -55,6 +55,36 @@ void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
   }
 }
 
+void PeerConnections::probe_unmapped_nodes(const ClusterMap& map,
+                                           const std::vector<log::NodeAddress>& log_nodes) {
+  const auto is_mapped = [&map](const auto& entry) { return map.nodes.contains(entry.first); };
+  std::erase_if(unmapped_links_, is_mapped);
+  std::erase_if(view_.unmapped_node_logs, is_mapped);
+  for (const log::NodeAddress& node : log_nodes) {
+    const std::string& name = node.name;
+    if (map.nodes.contains(name) || unmapped_links_.contains(name)) continue;
+    const auto record_logs = [this, name, cluster_id = map.cluster.id](std::string_view frame) {
+      const Result<log::LogNodeStatus> status = decode<log::LogNodeStatus>(frame);
+      if (status && status->cluster_id == cluster_id)
+        view_.unmapped_node_logs[name] = status->shards;
+    };
+    // Such a node gets no new log, so one request suffices. This one changes nothing on it.
+    const auto request_status = [this, name] {
+      if (io::PeerChannel* channel = unmapped_links_.at(name)->get_channel()) {
+        channel->send_message(log::LogNodeStatusRequest{.is_map_unconfirmed = true});
+      }
+    };
+    unmapped_links_[name] = std::make_unique<io::PeerLink>(
+        loop_, context_, io::PeerAddress{name, node.site, {node.host, node.port}},
+        std::string(log::kLogNodeStatusService),
+        io::PeerChannel::Callbacks{
+            .handle_frame = record_logs,
+            .handle_close = [this, name](const Error&) { view_.unmapped_node_logs.erase(name); },
+            .handle_open = request_status},
+        StatusTransport::kLinkTimeout);
+  }
+}
+
 void PeerConnections::require_version(ClusterVersion version) {
   required_version_ = std::max(required_version_, version);
   context_.versions->require_cluster_version(version);
@@ -228,6 +258,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   NodeView& view = view_.nodes[node];
   view.disk_used_bytes = status->disk_used_bytes;
   view.is_disk_full = status->is_disk_full;
+  view.has_damaged_files = status->damaged_file_count > 0;
   view.stored_bytes = status->stored_bytes;
   view.capacity_bytes = status->disk_capacity_bytes;
   view.problem = describe_log_node_problem(*status);

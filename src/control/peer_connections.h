@@ -22,6 +22,9 @@ class PeerConnections {
   // Connects to each of `nodes` except this one, and forgets all others.
   void set_nodes(const std::vector<NodeRecord>& nodes);
 
+  // Maintains ClusterView::unmapped_node_logs for those of `log_nodes` that `map` lacks.
+  void probe_unmapped_nodes(const ClusterMap& map, const std::vector<log::NodeAddress>& log_nodes);
+
   // Makes this process, and each log node that it polls, refuse peers that lack `version`.
   void require_version(ClusterVersion version);
   // Supplies the fields of LogNodeStatusRequest. `map` is null while no map is confirmed.
@@ -77,6 +80,7 @@ class PeerConnections {
   ClusterView& view_;
   StatusExchange& exchange_;
   std::map<std::string, Peer> peers_;
+  std::map<std::string, std::unique_ptr<io::PeerLink>> unmapped_links_;
   std::map<std::uint64_t, PendingRequest> requests_;
   std::uint64_t next_request_id_ = 0;
   const std::uint64_t process_id_ = generate_random_integer();

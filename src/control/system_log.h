@@ -58,6 +58,10 @@ class SystemLog final : private log::SessionListener {
   // An ineligible copy gives up its leadership and never campaigns.
   void set_eligible(bool is_eligible);
 
+  // This node has forced an election, which the map does not show yet. See has_unverified_slots().
+  bool is_recovery_unrecorded() const { return is_recovery_unrecorded_; }
+  void set_recovery_unrecorded(bool is_unrecorded) { is_recovery_unrecorded_ = is_unrecorded; }
+
   log::LogSession& get_session() { return *session_; }
   CopyStatus make_status() const;
 
@@ -93,6 +97,7 @@ class SystemLog final : private log::SessionListener {
   bool is_snapshot_requested_ = false;
   std::uint64_t bytes_since_snapshot_ = 0;
   bool is_stepping_down_ = false;
+  bool is_recovery_unrecorded_ = false;
   std::optional<Proposal> proposal_;
   std::unique_ptr<log::LogSession> session_;
 };

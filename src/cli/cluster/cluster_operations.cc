@@ -520,7 +520,8 @@ Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
         return describe_pending(
             std::ranges::count_if(names, std::bind_front(lacks_primary, std::cref(status))),
             "shards have no primary; each needs two log members, and all that "
-            "were listed as reachable");
+            "were listed as reachable. If a log node now reports damaged files, repeat the "
+            "command");
       },
       kElectionTimeout));
   if (!names.empty()) print_text(fmt::format("Recovered shards: {}.\n", fmt::join(names, ", ")));

@@ -1,5 +1,7 @@
 #include "control/planning/slot_repair.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace keelkv::control {
@@ -7,6 +9,7 @@ namespace {
 
 // The reports of all primaries show a change of the map well within this time.
 constexpr Duration kReportDelay = 2s;
+constexpr std::string_view kUnverifiedSlotsKey = "unverified-slots";
 
 using Primaries = std::map<ShardId, LocatedCopy>;
 
@@ -89,12 +92,15 @@ bool has_unknown_moves(const ClusterMap& map, const ClusterView& view) {
 
 std::set<ShardId> list_unknown_logs(const ClusterMap& map, const ClusterView& view) {
   std::set<ShardId> ids;
-  for (const auto& [name, node] : map.nodes) {
-    if (!view.is_available(name)) continue;
-    for (const ShardId id : view.get_node(name).stored_logs) {
+  const auto add_logs = [&](const std::vector<ShardId>& stored_logs) {
+    for (const ShardId id : stored_logs) {
       if (id >= map.cluster.next_shard_id && id != kSystemShardId) ids.insert(id);
     }
+  };
+  for (const auto& [name, node] : map.nodes) {
+    if (view.is_available(name)) add_logs(view.get_node(name).stored_logs);
   }
+  for (const auto& [name, stored_logs] : view.unmapped_node_logs) add_logs(stored_logs);
   return ids;
 }
 
@@ -111,8 +117,47 @@ std::vector<ShardId> list_shards_with_wrong_slots(const ClusterMap& map, const C
   return ids;
 }
 
+SharedEntry make_unverified_slots_entry() {
+  return {SharedTableId::kSettings, std::string(kUnverifiedSlotsKey), "1"};
+}
+
+bool has_unverified_slots(const ClusterMap& map) {
+  return map.settings.contains(kUnverifiedSlotsKey);
+}
+
+Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, ShardId id) {
+  const auto is_available = [&view](const std::string& node) { return view.is_available(node); };
+  for (const auto& [other_id, other] : map.shards) {
+    if (other_id == id || other.state != ShardState::kActive || view.find_primary(other_id))
+      continue;
+    const auto moves_to_other = [&](const auto& entry) {
+      return entry.second.source == id && entry.second.target == other_id;
+    };
+    if (!has_unverified_slots(map) && std::ranges::none_of(map.slot_moves, moves_to_other))
+      continue;
+    const std::vector<std::string>& nodes = map.logs.at(other_id).nodes;
+    if (std::cmp_greater_equal(std::ranges::count_if(nodes, is_available), log::kQuorumSize))
+      continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        "shard {} was not recovered: shard {} may have taken some of its slots. Start two "
+        "of the log nodes {}, with an empty node in place of a destroyed one",
+        id, other_id, fmt::join(nodes, ", "));
+  }
+  return {};
+}
+
 void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input) {
   const ClusterMap& map = editor.get_map();
+  const auto has_reported = [&input](const auto& entry) {
+    return entry.second.state != ShardState::kActive ||
+           input.view.find_primary(entry.first).has_value();
+  };
+  if (has_unverified_slots(map) && std::ranges::all_of(map.shards, has_reported) &&
+      !has_unknown_moves(map, input.view)) {
+    editor.apply_change(
+        SharedEntry{SharedTableId::kSettings, std::string(kUnverifiedSlotsKey), std::nullopt});
+  }
   const std::optional<Primaries> primaries = find_settled_primaries(map, input);
   if (!primaries) return;
   const std::map<ShardId, SlotSet> assignment = assign_slots(map, *primaries);

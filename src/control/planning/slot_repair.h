@@ -19,6 +19,14 @@ std::set<ShardId> list_unknown_logs(const ClusterMap& map, const ClusterView& vi
 // Returns the shards whose primaries own other slots than `map` says, apart from the moving ones.
 std::vector<ShardId> list_shards_with_wrong_slots(const ClusterMap& map, const ClusterView& view);
 
+// A forced recovery of the system shard may have lost moves. This entry marks the map until every
+// shard has had a primary, and the map has followed them.
+SharedEntry make_unverified_slots_entry();
+bool has_unverified_slots(const ClusterMap& map);
+// Fails if a forced recovery could make shard `id` serve slots that it has given to a shard that
+// cannot report now. The repair would later delete what clients have written to them.
+Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, ShardId id);
+
 // Makes the map follow the shards that own slots, and erases the moves that cannot end.
 void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input);
 // Once the map needs no repair, makes a shard give up the slots that have another owner too, and
