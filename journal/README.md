@@ -182,6 +182,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
+- [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.

@@ -22,8 +22,15 @@ Ownership is in each shard's log, and the controller compared it with the map on
 - A shard whose slots differ from the map's takes part in no move. At first it did, and a move back to it made it serve the slots that it had yet to drop.
 - No move starts while a shard knows a move ID that the map would use again, and no shard is deleted while its primary owns slots.
 - If the map has lost a whole shard, its slots get no new owner, its ID is not reused, and `status` names its log.
+  A third model tester lost the shard's log nodes from the map too, so each data node also asks the log nodes that only its configuration file has.
+- That tester also lost 12 of 41 later writes while the target's log nodes were down, because a shard that could not report counted as having no later move.
+  The map now records its forced recovery, and until every shard has reported, `check_slot_recipients()` refuses to force a shard beside one without a reachable log.
 
 Setting ownership from the map alone was rejected, because the map lags and can be rolled back.
+
+## What remains
+
+If the recovered map lists a shard whose log has been deleted, `force-recover` times out waiting for it, and the others need `--shard`.
 
 ## Cost
 
@@ -31,5 +38,6 @@ One lookup in the topology for each request with a key. `CorrectSlots` needs clu
 
 ## Tests
 
-`LostSlotMoves` in `tests/unit/control/planner_test.cc`, and in `tests/regression/log`: `slot_repair_deletes_writes_after_recovery`, `forced_recovery_of_move_source_gives_slots_two_owners`
+`LostSlotMoves` in `tests/unit/control/planner_test.cc`, and in `tests/regression/log`: `slot_repair_deletes_writes_after_recovery`, `slot_repair_deletes_writes_while_target_was_down`,
+`forced_recovery_hides_shard_on_added_log_nodes`, `forced_recovery_of_move_source_gives_slots_two_owners`
 and `forced_recovery_of_move_target_leaves_slots_unserved`.

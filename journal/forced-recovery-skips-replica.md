@@ -26,6 +26,10 @@ a snapshot on that copy and no election. The tool repeats it three times, recove
 A follower of the system log stores a snapshot on request. The second pass requires every member that was reachable in the first.
 The tool stays with one node. At first it moved on while there was no controller, and so reached nodes of release 0.3 in the middle of a save.
 
+A later model tester corrupted one byte of the only remaining log. Its end equalled the replicas', so none was saved, and the empty members never caught up.
+A log on a node with damaged files now counts only up to its snapshot. Saving the replica was not enough, because a log is trimmed only once two sites have the snapshot.
+So a member that cannot read an entry below its snapshot answers a catch-up as if it had trimmed it. A corrupt snapshot at the replicas' own position is not covered.
+
 Creating the log on the empty members first was rejected: they would be voters, and could elect an empty log before the upload ends.
 
 ## Cost
@@ -36,5 +40,5 @@ which release 0.3 ignores; while a copy does not report them, LSNs alone are com
 ## Tests
 
 `UnsavedReplica` in `tests/unit/control/status_test.cc`, and in `tests/regression/log`: `forced_recovery_prefers_uncommitted_tail_to_replica`,
-`forced_recovery_continues_after_failed_replica_save`, `forced_recovery_with_empty_members_erases_replicas`, `forced_recovery_rolls_back_cluster_map`
+`forced_recovery_skips_replica_of_corrupt_log`, `forced_recovery_continues_after_failed_replica_save`, `forced_recovery_with_empty_members_erases_replicas`, `forced_recovery_rolls_back_cluster_map`
 and `forced_recovery_forgets_added_shard`. `tests/regression/topology/forced_recovery_during_upgrade.py` mixes two releases, and `log/forced_recovery_switches_to_outdated_node.py` has nodes with an older map. The simulator has no administrative commands, and its elections are unchanged.

@@ -58,6 +58,12 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
                  std::bind_front(&ClientPort::accept_connection, this)),
       deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
       deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
+      delay_timer_(worker.get_loop(),
+                   [this] {
+                     for (const std::uint64_t id : std::exchange(delayed_client_ids_, {})) {
+                       if (ClientExecutor* client = find_client(id)) client->handle_delay_end();
+                     }
+                   }),
       period_start_(MonotonicClock::now()) {}
 
 ClientPort::~ClientPort() {
@@ -154,6 +160,13 @@ void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
       timeout, [post = worker_.make_session_poster(index_, client_id)](bool is_confirmed) {
         post([is_confirmed](Session& session) { session.handle_confirmation(is_confirmed); });
       });
+}
+
+bool ClientPort::try_delay_client(std::uint64_t client_id) {
+  constexpr Duration kRedirectionDelay = 400ms;
+  delayed_client_ids_.push_back(client_id);
+  if (!delay_timer_.is_running()) delay_timer_.start_after(kRedirectionDelay);
+  return true;
 }
 
 void ClientPort::confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,

@@ -95,6 +95,7 @@ class ClientPort final : public PortExecutor {
   Link* find_link(const std::string& node_name) override;
   std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
   void confirm_users(std::uint64_t client_id, Duration timeout) override;
+  bool try_delay_client(std::uint64_t client_id) override;
   void confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
                        shard::MoveId move_id) override;
 
@@ -122,6 +123,8 @@ class ClientPort final : public PortExecutor {
   ViewUsage view_usage_;
   io::IterationHook deferred_work_hook_;
   io::Timer deferred_work_timer_;
+  io::Timer delay_timer_;
+  std::vector<std::uint64_t> delayed_client_ids_;
   std::vector<std::uint64_t> aborted_session_ids_;
   MonotonicTime period_start_;
   std::uint64_t period_start_command_count_ = 0;

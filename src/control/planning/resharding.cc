@@ -11,6 +11,8 @@ namespace {
 // Bounds the data that is held twice, and the keys that one freeze delays.
 constexpr std::int64_t kMaxSlotsPerMove = 512;
 constexpr std::uint64_t kMaxBytesPerMove = kGiB;
+// Until its first move ends, a new shard is listed with a slot that it redirects.
+constexpr std::uint64_t kMaxBytesPerFirstMove = 4 * kMiB;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 3s;
 // A log node that returns may hold writes that a removed shard had lost. The settings table keeps
@@ -129,7 +131,9 @@ class MoveSelection {
     const ShardRecord& shard = map_.shards.at(source.shard_id);
     const std::uint64_t bytes_per_slot =
         1 + view_.find_primary(shard.id)->status->memory_bytes / count_slots(shard.slots);
-    const auto size_limit = std::max<std::int64_t>(1, kMaxBytesPerMove / bytes_per_slot);
+    const std::uint64_t max_bytes =
+        map_.shards.at(target.shard_id).slots.empty() ? kMaxBytesPerFirstMove : kMaxBytesPerMove;
+    const auto size_limit = std::max<std::int64_t>(1, max_bytes / bytes_per_slot);
     std::int64_t count =
         std::min({source.slot_count, target.slot_count, kMaxSlotsPerMove, size_limit});
     // A node that also has the source holds the slots twice until the move ends. The target stops

@@ -289,7 +289,14 @@ void HostedLog::finish_disk_read(ConnectionId connection, ReadRequest request,
   // A later leader may have truncated the log during the read.
   if (!verify_read(connection, request)) return;
   if (!entries) {
-    context_.sender.send(connection, shard_id_, ReadResult{request.epoch, request.previous.lsn});
+    // This may be the only log, so the member has to skip an unreadable entry through the snapshot.
+    const bool is_in_snapshot =
+        request.is_catch_up &&
+        acceptor_.get_log()->get_snapshot_position().lsn > request.previous.lsn;
+    context_.sender.send(
+        connection, shard_id_,
+        ReadResult{request.epoch, request.previous.lsn,
+                   is_in_snapshot ? ReadOutcome::kTrimmed : ReadOutcome::kUnavailable});
   } else if (send_read_entries(connection, request, *entries)) {
     handle_read(connection, request);
   }

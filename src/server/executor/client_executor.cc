@@ -213,6 +213,10 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     return reject_request(&spec, kCrossSlotError);
   }
   has_used_key_ |= slot.has_value();
+  if (slot && !get_port_executor().get_topology().growing_shards.empty() &&
+      try_delay_redirection(*slot)) [[unlikely]] {
+    return false;
+  }
   if (spec.has_flag(commands::kChannelKeys) && slot &&
       !get_router().serves_channels(*slot, get_view())) [[unlikely]] {
     return reject_request(&spec, describe_redirection(slot));
@@ -271,6 +275,24 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
                              get_last_request_time());
   }
   return true;
+}
+
+// node-redis ignores the address in MOVED. It fetches the topology, and so returns here until it
+// gives up after 16 attempts. The delays let those attempts outlast the shard's first move.
+bool ClientExecutor::try_delay_redirection(Slot slot) {
+  if (!get_info().library_name.starts_with("node-redis") || forwarded_client_ != nullptr ||
+      !get_router().is_listed_early(slot) || get_unconsumed_input().first < delayed_input_end_ ||
+      !get_port_executor().try_delay_client(get_id())) {
+    return false;
+  }
+  delayed_input_end_ = get_unconsumed_input().second;
+  state_.enter_state(kAuthorizing);
+  return true;
+}
+
+void ClientExecutor::handle_delay_end() {
+  state_.enter_state(kWaiting);
+  wake();
 }
 
 void ClientExecutor::mark_moves_as_reported(shard::MoveId last_move_id) {

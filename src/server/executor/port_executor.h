@@ -185,6 +185,8 @@ class PortExecutor : private store::KeyObserver {
   // Later calls handle_fan_out_confirmation() of the client. A port with `fan_outs` implements it.
   virtual void confirm_fan_out(std::uint64_t /*client_id*/, const FanOutKey& /*key*/,
                                shard::MoveId /*move_id*/) {}
+  // If it returns true, it later calls handle_delay_end() of the client, if that exists.
+  virtual bool try_delay_client(std::uint64_t /*client_id*/) { return false; }
 
   // store::KeyObserver
   void on_key_changed(std::string_view name) override;

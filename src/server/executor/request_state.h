@@ -15,7 +15,7 @@ enum class RequestState : std::uint8_t {
   kIdle,         // Every request so far has its reply in the gate.
   kExecuting,    // The worker is running the request. No callback of the event loop ends here.
   kWaiting,      // It has had no effect, and its owner submits it again after a wakeup.
-  kAuthorizing,  // It has had no effect, and the node is confirming its users or a fan-out.
+  kAuthorizing,  // It has had no effect, and awaits a confirmation or the end of a delay.
   kRunning,      // It is too slow for the worker, and runs on another thread.
   kBlocked,      // It is a command such as BLPOP, and is executed again when a key changes.
   kDelegated,    // Its handler has passed it to another component, which supplies the reply.

@@ -40,8 +40,16 @@ bool is_needed_to_resume_log(const log::SessionStatus& status, log::Position pos
   const auto lacks_records = [position](const log::MemberStatus& member) {
     return member.end < position;
   };
+  const auto count_members = [&status](log::MemberHealth health) {
+    return static_cast<std::size_t>(
+        std::ranges::count(status.members, health, &log::MemberStatus::health));
+  };
+  // The only remaining log may be corrupt.
+  const bool has_lost_quorum = count_members(log::MemberHealth::kVoting) < log::kQuorumSize &&
+                               count_members(log::MemberHealth::kDamaged) > 0;
   return status.space_level >= SpaceLevel::kCritical ||
-         (!status.has_live_leader && std::ranges::all_of(status.members, lacks_records));
+         (!status.has_live_leader &&
+          (has_lost_quorum || std::ranges::all_of(status.members, lacks_records)));
 }
 
 }  // namespace

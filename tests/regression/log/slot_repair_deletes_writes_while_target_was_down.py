@@ -4,7 +4,8 @@
    not. Stop log-c1, and reshard to two (the trigger), which moves slots from shard 2 to shard 1.
 2. Kill every node, wipe log-a1 and log-b1, and start all but the log nodes of shard 1.
 3. Force the recovery of the other shards, and write keys. Start the log nodes of shard 1.
-4. Expected: every key whose SET got OK after the recovery reads back.
+4. Repeat any recovery that was refused.
+5. Expected: every key whose SET got OK after the recovery reads back.
 """
 
 import time
@@ -28,12 +29,15 @@ def main():
         if cluster.force_recovery(timeout_s=5) is None:
             raise SetupError("status did not ask for a forced recovery")
         for shard_id in (0, 2):
-            cluster.run_cluster("force-recover", "--accept-data-loss", "--shard", shard_id)
+            cluster.run_cluster(
+                "force-recover", "--accept-data-loss", "--shard", shard_id, check=False
+            )
         time.sleep(3)
         keys = [f"new:{index}" for index in range(60)]
         keys = [key for key in keys if cluster.call("SET", key, "value", deadline_s=0.1) == "OK"]
         cluster.run_local("start", *target_members)
-        time.sleep(10)
+        cluster.run_cluster("force-recover", "--accept-data-loss")
+        cluster.wait_until_healthy()
         missing_count = cluster.count_missing_keys(keys)
         return (
             missing_count == 0,

@@ -371,7 +371,9 @@ TEST(Planner, MoveWithinANodeCountsTheSecondCopyOfItsSlots) {
   EXPECT_THAT(list_nodes_blocking_moves(cluster.map, cluster.view), testing::SizeIs(3));
   cluster.memory_bytes[0] -= 60 * kMiB;
   cluster.run_step();
-  EXPECT_EQ(count_slots(cluster.map.slot_moves.at(1).slots), 10U);
+  EXPECT_EQ(count_slots(cluster.map.slot_moves.at(1).slots), 1U);
+  for (int step = 0; step < 10 && !cluster.map.slot_moves.contains(2); ++step) cluster.run_step();
+  EXPECT_EQ(count_slots(cluster.map.slot_moves.at(2).slots), 10U);
 }
 
 TEST(Planner, DivergedPrimaryIsReplaced) {
