@@ -53,3 +53,9 @@ Both columns have the present backoff. The former one would have spaced the firs
 The first two seconds of such a fault are the same as those of a burst, so no rule can be right about both.
 
 [The run of 2 TB](real-size.md#handovers) has the counts and gains on real machines.
+
+## A restart reversed the operator's choice
+
+A model's check of these rules on real processes chose a node with 40 ms of delay. The shard stayed, but left 2 s after a restart of the other data nodes,
+because only their memory had the accepted delay. The map now has it too (`control/accepted_delays.cc`), for one more change per such `failover`.
+`GrayFailure.OperatorsChoiceOutlastsARestartOfTheController` fails without that. A delay that began less than 2 s before the `failover` is not known yet, and counts as a new fault.

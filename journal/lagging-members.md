@@ -28,6 +28,7 @@ after 22 s. Three alternating runs on a busy shared machine:
 
 The move began 12 s after the load. The shard is exposed until it ends, and for good in a site with
 one log node. A move also needs both other sites, so it cannot help once one has gone.
+`topology/lagging_member_stops_shard` shows that as an expected failure. Of the remaining options, the first breaks the promise that one slow disk delays no write.
 
 ## What counts as lagging
 
@@ -83,6 +84,7 @@ The planner's model had no sizes on its disks, so its tests saw none of these om
 | Growth. The shards had a fraction of their final size when they moved. | Ten minutes of all the destination's logs at their present rates |
 
 Only a lagging member's move needs room for growth. It is optional, and a member lags when its log grows fastest. The member of a failed node moves wherever it fits now.
+On real processes with a slow disk and 40 MB of load, the member stayed when the other node had 96 MiB and moved when it had 8 GiB. No write failed in either run.
 
 ## A lagging member that never finished a snapshot
 

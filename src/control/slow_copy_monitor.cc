@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/injection.h"
+#include "control/accepted_delays.h"
 
 namespace keelkv::control {
 namespace {
@@ -55,6 +56,12 @@ std::vector<std::string> SlowCopyMonitor::check_shard(const ClusterMap& map,
     }
   }
   ShardHistory& history = histories_[shard.id];
+  if (history.preferred_node.empty()) {
+    if (const std::optional<CopyDelay> delay = find_accepted_delay(map, shard)) {
+      history.tolerated_delay = *delay;
+      history.tolerance_expiry = now + kToleranceDuration;
+    }
+  }
   update_episodes(history, delays, now);
   follow_preferred_node(history, shard.preferred_node, delays, now);
   const std::optional<LocatedCopy> primary = view.find_primary(shard.id);

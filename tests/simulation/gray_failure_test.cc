@@ -2,6 +2,7 @@
 // simulated network, and the production monitor and planner act on their measurements.
 #include <gmock/gmock.h>
 
+#include "control/accepted_delays.h"
 #include "control/handover_backoff.h"
 #include "control/planning/planner.h"
 #include "control/slow_copy_monitor.h"
@@ -73,11 +74,16 @@ class GrayFailure : public LogScenario {
   // Does what `keelkv cluster failover --to` does.
   void fail_over_to(const std::string& node) {
     map_.shards.at(kShardId).preferred_node = node;
+    control::MapEditor editor(map_);
+    control::record_accepted_delay(editor, view_, map_.shards.at(kShardId));
+    map_ = editor.get_map();
     hand_over(*cluster_->find_leader(kShardId), node);
     run_for(500ms);
     ASSERT_EQ(get_leader_name(), node);
     handover_epochs_.clear();
   }
+
+  void restart_monitor() { monitor_ = {}; }
 
   // Starves each data node in turn for 3 s.
   void run_bursts(int round_count) {
@@ -291,6 +297,15 @@ TEST_F(GrayFailure, SlowNodeThatTheOperatorChoseKeepsTheShardUntilItWorsens) {
   impair_node("data-b1", {.delay = 40ms});
   run_for(3s);
   EXPECT_EQ(get_leader_name(), "data-c1");
+}
+
+TEST_F(GrayFailure, OperatorsChoiceOutlastsARestartOfTheController) {
+  impair_node("data-b1", {.delay = 12ms});
+  run_for(3s);
+  fail_over_to("data-b1");
+  restart_monitor();
+  run_for(150s);
+  EXPECT_EQ(handover_epochs_.size(), 0);
 }
 
 TEST_F(GrayFailure, OperatorCanReverseAHandover) {

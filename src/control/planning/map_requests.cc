@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "control/accepted_delays.h"
 #include "control/data_node_sets.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
@@ -135,7 +136,7 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardC
   return {};
 }
 
-Status apply_request(MapEditor& editor, const ClusterView&, const SetPreferredNodes& request) {
+Status apply_request(MapEditor& editor, const ClusterView& view, const SetPreferredNodes& request) {
   for (const auto& [id, node] : request.node_by_shard) {
     const auto entry = editor.get_map().shards.find(id);
     const CopyRecord* copy =
@@ -146,6 +147,7 @@ Status apply_request(MapEditor& editor, const ClusterView&, const SetPreferredNo
     ShardRecord shard = entry->second;
     shard.preferred_node = node;
     editor.apply_change(shard);
+    record_accepted_delay(editor, view, shard);
   }
   // Otherwise a rebalancing that waits for an unreachable node would later undo the choice.
   if (editor.get_map().cluster.is_rebalancing)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/accepted_delays.h"
 #include "control/data_node_sets.h"
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
@@ -77,6 +78,7 @@ std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInp
   MapEditor editor(map);
   plan_finalization(editor, input.view);
   plan_data_node_set_cleanup(editor, input.view);
+  plan_accepted_delay_cleanup(editor, input);
   plan_repairs(editor, input);
   plan_slot_map_repair(editor, input);
   plan_resharding(editor, input);
