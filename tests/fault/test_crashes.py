@@ -79,20 +79,39 @@ def test_all_but_one_data_node_are_killed_and_two_sites_return(
     load.finish()
 
 
+def are_shards_blocked(cluster):
+    shards = cluster.get_status()["shards"]
+    return len(shards) == 3 and all(shard.get("needs_forced_recovery") for shard in shards)
+
+
 def test_everything_is_killed_and_shards_wait_for_the_third_site(start_cluster, start_load):
     """Nothing that runs can tell whether a log node of the two sites has been reverted."""
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster)
     cluster.kill_nodes(*SITES)
     cluster.start_nodes("a", "b")
-
-    def are_shards_blocked():
-        shards = cluster.get_status()["shards"]
-        return len(shards) == 3 and all(shard.get("needs_forced_recovery") for shard in shards)
-
-    wait_until(are_shards_blocked, "status advises force-recover for every shard")
+    wait_until(lambda: are_shards_blocked(cluster), "status advises force-recover for every shard")
     cluster.start_nodes("c")
     load.wait_for_progress()
+    load.finish()
+
+
+@pytest.mark.parametrize("lost_site", SITES)
+def test_everything_is_killed_and_two_sites_recover_every_write(
+    start_cluster, start_load, lost_site
+):
+    cluster = start_cluster(shard_count=3)
+    load = start_load(cluster)
+    cluster.kill_nodes(*SITES)
+    remaining_sites = [site for site in SITES if site != lost_site]
+    cluster.start_nodes(*remaining_sites)
+    wait_until(lambda: are_shards_blocked(cluster), "status advises force-recover for every shard")
+    address = cluster.seed_addresses[SITES.index(remaining_sites[0])]
+    cluster.run_cluster("force-recover", "--accept-data-loss", address=address)
+    load.wait_for_progress()
+    # After a forced recovery, it would quarantine even its unacknowledged records.
+    cluster.wipe_nodes(f"log-{lost_site}1")
+    cluster.start_nodes(lost_site)
     load.finish()
 
 

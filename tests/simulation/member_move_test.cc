@@ -60,11 +60,14 @@ TEST_F(MemberMove, SuccessorReadsLastCommitsFromPredecessor) {
 
 class FailedMove : public MutatedLogScenario {
  protected:
-  // Only site a learns of the move, and stays isolated. The successor stops.
-  void interrupt_move(std::string_view successor_name) {
+  void start_without_overruling() {
     // A leader would otherwise overrule the move in a later reconfiguration.
     scope_.enable_bug("bug_reconfigure_only_reported_members");
     start_with_bug("bug_resume_failed_move", {.log_nodes_per_site = 2});
+  }
+
+  // Only site a learns of the move, and stays isolated. The successor stops.
+  void interrupt_move(std::string_view successor_name) {
     SimulatedLogNode& successor = cluster_->find_log_node(successor_name);
     get_session(kSiteA).replace_member(successor.get_address());
     cluster_->get_scheduler().run_until(
@@ -73,26 +76,48 @@ class FailedMove : public MutatedLogScenario {
     successor.kill();
     run_for(3s);
   }
+
+  void check_promiser_votes() {
+    interrupt_move("log-a2");
+    get_log_node(kSiteC).kill();
+    restart_data_nodes();
+    cluster_->set_site_isolated("a", false);
+    require(commits_within(3s), "log-a1 and log-b1 elect a leader");
+    get_log_node(kSiteC).start();
+  }
+
+  void check_move_is_dropped() {
+    interrupt_move("log-c2");
+    get_data_node(kSiteB).get_application().start_handover(kShardId, "data-c1");
+    run_for(1s);
+    cluster_->set_site_isolated("a", false);
+    run_for(3s);
+    cluster_->set_site_isolated("b", true);
+    require(commits_within(2s), "the shard survives the loss of another site");
+    cluster_->set_site_isolated("b", false);
+  }
 };
 
 TEST_P(FailedMove, DoesNotKeepItsPromiserFromVoting) {
-  interrupt_move("log-a2");
-  get_log_node(kSiteC).kill();
-  restart_data_nodes();
-  cluster_->set_site_isolated("a", false);
-  require(commits_within(3s), "log-a1 and log-b1 elect a leader");
-  get_log_node(kSiteC).start();
+  start_without_overruling();
+  check_promiser_votes();
 }
 
 TEST_P(FailedMove, IsDroppedWhenItsOnlyPromiserReturns) {
-  interrupt_move("log-c2");
-  get_data_node(kSiteB).get_application().start_handover(kShardId, "data-c1");
-  run_for(1s);
-  cluster_->set_site_isolated("a", false);
-  run_for(3s);
-  cluster_->set_site_isolated("b", true);
-  require(commits_within(2s), "the shard survives the loss of another site");
-  cluster_->set_site_isolated("b", false);
+  start_without_overruling();
+  check_move_is_dropped();
+}
+
+using FailedMoveWithAllRules = FailedMove;
+
+TEST_F(FailedMoveWithAllRules, DoesNotKeepItsPromiserFromVoting) {
+  start({.log_nodes_per_site = 2}, {.mean_write_interval = 1ms});
+  check_promiser_votes();
+}
+
+TEST_F(FailedMoveWithAllRules, IsDroppedWhenItsOnlyPromiserReturns) {
+  start({.log_nodes_per_site = 2}, {.mean_write_interval = 1ms});
+  check_move_is_dropped();
 }
 
 INSTANTIATE_TEST_SUITE_P(, FailedMove, testing::Bool(), FailedMove::get_run_name);

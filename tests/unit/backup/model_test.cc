@@ -170,24 +170,29 @@ class CheckedBackup {
           keys[name] = key.get_string();
       }
     };
-    const Result<RestoreSummary> summary =
-        restore_cluster(archive_, {.time = time,
-                                   .open_target = [&] { return make_dry_run_target(collect_keys); },
-                                   .allows_later_writes = has_wrong_timestamps_});
+    RestoreOptions options{.time = time,
+                           .open_target = [&] { return make_dry_run_target(collect_keys); }};
+    Result<RestoreSummary> summary = restore_cluster(archive_, options);
+    if (!summary && has_wrong_timestamps_ &&
+        summary.error().message.contains("--allow-later-writes")) {
+      options.allows_later_writes = true;
+      summary = restore_cluster(archive_, options);
+    }
     if (!summary) {
       return report_violation("the restore to {} fails: {}", time.value_or(0),
                               summary.error().message);
     }
     if (summary->key_count != keys.size()) return report_violation("a key was restored twice");
-    return check_keys(keys, summary->time);
+    return check_keys(keys, summary->time,
+                      options.allows_later_writes || (has_wrong_timestamps_ && !time));
   }
 
   // Wrong timestamps may add the writes until `time` was first reported, and never remove one.
-  Status check_keys(const Keys& keys, UnixMilliseconds time) const {
+  Status check_keys(const Keys& keys, UnixMilliseconds time, bool allows_later_writes) const {
     const auto report = reports_.lower_bound(time);
     const UnixMilliseconds report_time =
         report == reports_.end() ? cluster_.get_time() : report->second;
-    const UnixMilliseconds max_time = has_wrong_timestamps_ ? report_time : time;
+    const UnixMilliseconds max_time = allows_later_writes ? report_time : time;
     for (const auto& [name, versions] : cluster_.get_history()) {
       const auto key = keys.find(name);
       const auto value = key == keys.end() ? std::nullopt : std::optional(key->second);
