@@ -24,3 +24,9 @@ fix the default settings: its topology was right when it was sent, and the clien
 ## Cost
 
 A closed connection is not reopened, so requests to that node fail until the application replaces the client.
+
+## Review
+
+An independent model reviewer read the client's source and could not refute the argument. A refresh awaits all its new connections, and later refreshes join it.
+Every topology must list some node, which can crash next, so only a proxy or an address that moves between machines would help.
+The test covers the first refresh of a new client. The hang of a running client remains inferred.

@@ -15,3 +15,5 @@ None of these was built.
 | Try each resend in a child process first | `fork()` copies the page tables of all data, which stalls the node during every failover. The child lacks the other threads and the rest of the request's path. |
 
 **Tests.** `test_request_that_crashes_its_primary_leaves_two_copies` is an expected failure.
+
+**Review.** An independent model reviewer finds a trade-off here, and no proof that a fix is impossible. The first objection fails for `UNCERTAIN`, which stock clients do not retry as a single command: a gateway could send that instead of resending. But every failover would then fail requests, against the promise of site addresses, and a client on a direct address would still resend by itself. The reviewer found no complete fix that keeps the promise, and built none.

@@ -17,3 +17,9 @@ A gateway could give a read an error that clients do not retry, if an uncertain 
 ## What works
 
 Tokens, and the [documented settings](../docs/developers/clients.md#settings-for-at-most-once-writes-and-fast-failover), which the tests run with pipelines too.
+
+## Review
+
+An independent model reviewer could not refute the first argument. A rule that matches requests by their bytes, address or timing drops a new `INCR`. Refusing every write that resembles a possibly unanswered one avoids the drop, but fails new writes, and no time limit covers a late resend.
+
+The second argument is **refuted**. redis-py names itself with `CLIENT SETINFO`, so the other clients can keep `CLUSTERDOWN`, and its asyncio pipeline retries `TRYAGAIN` and `MOVED` for that command alone. With the client's parser changed to read `CLUSTERDOWN` as `TRYAGAIN`, the script's counter was 1 in 3 of 3 runs, and 2 without the change. No server fix was built. The client pauses for only about 0.4 s in all and reloads no topology, so a server would also have to hold or redirect the request. ioredis was not tried.

@@ -131,3 +131,35 @@ The model that ran the check made these edits, and no other has reviewed them.
 | The resharding simulation accepts a rejected chunk once the attempt has sent its last message | In seed 6270148 the target had taken ownership without refusing the attempt. |
 | The test of overload under faults uses no random thresholds | With them, one seed shed nothing, and in another the copies stayed loading for 60 s. That may be the open finding about loading copies. |
 | The rollover load waits for the replicas before it reads them | It read a replica that did not have the keys yet. |
+
+## All edits since 0.3.0, up to 141d320
+
+An independent model reviewer read every removed or changed line of code in `tests`, `spec`, `.ci` and the `Makefile`, and compared each regression script with its tester's original.
+191 of those files differ only in format, docstrings and imports. Renames, added cases, shared setups and the verdicts under "The edits after b709372" are not repeated.
+
+| Edit | Was the old test wrong? | Verdict | Reason or action |
+|---|---|---|---|
+| `test_everything_is_killed_and_two_sites_return` is replaced by one with a surviving data node, and one that waits for the third site | No: [a fix](unobserved-restart.md) gave up that availability | **Weaker, partly restored** | No test still recovered every write from the disks of two sites alone. `test_everything_is_killed_and_two_sites_recover_every_write` does so through `force-recover`, and passed 5 of 5 runs. It wipes the third log node, which would otherwise quarantine its tail and keep the cluster unhealthy. |
+| The backup model passes `allows_later_writes` in half its seeds | Outdated | **Weaker, restored** | The default restore never met a wrong timestamp. It now runs first, and must be exact or refuse. |
+| `FailedMove` disables the overruling of a move, also in its correct runs | It missed its deliberate bug | **Weaker, restored** | `FailedMoveWithAllRules` runs both scenarios with the released rules. |
+| `RestartedTieBreaker*`, `ExcludedMemberCountsTowardNoLease`, `RolledBackMember*`, `LostCommit` and the random quorum faults disable a newer rule | The newer rule hides the tested one | As strict for each rule, weaker for their combination | Not restored. `FormerMembers` and the random reverts have a second run with all rules. |
+| `test_log_node_storage.py` waits for commits between the restarts of log nodes and data nodes | No: the same fix | Weaker, by design | A running copy can now refill the moved member before it is needed. |
+| The backup model corrects a wrong clock before it requires recovery with a node stopped | It required a time without a majority | Weaker on availability, by design | The other rounds keep the wrong clock, and the archiver's clock gains a fault. |
+| Both tests of noise run for 20 minutes instead of 10 | No | Stricter for the product, **weaker for the deliberate bug** | In 10 minutes the bug now causes 3 handovers, and 4 are required. The correct run must have none for twice as long, so the edit stays. |
+| A stopping node gets 90 s instead of 60 s | Yes | Weaker, as the manual allows | The four slow stops were never traced. |
+| No disk is lost within 500 ms of a move's start; a chunk may be rejected after its attempt's last message | Yes | Slightly weaker | The first is beyond the tolerated faults. The second changes no check of data. |
+| The checker's deliberate bugs use seed 18224; `bug_hide_without_watermark` has its own faults; the lifetime check starts a cluster for each attempt | They could miss their bugs | As strict | The correct code keeps its seeds, and gains the new seed and faults. |
+| Two clocks differ by 900 ms instead of an hour | Yes | Stricter | A new test requires an unknown time from 1,100 ms on. |
+| `test_lost_commits.py` reaches its loss through `force-recover` | Yes: it asserted the bug | Stricter | |
+| The example's season test expects a rating of 540, and crashes at the first two and last two steps | Outdated by the example's fix | As strict | It also counts the players. |
+| `test_flush_and_lost_backlog_cause_a_reload` reads through a client that retries | Outdated | As strict on data | It no longer fails on a refusal during the reload. |
+| Three tests of peak memory are left out under sanitizers | They are new | As strict | |
+| The planner test expects a first move of one slot | Outdated by [a fix](early-listed-slot.md) | As strict | The second move must have the former 10 slots. |
+| `test_stopped_clocks.py` and `suspended_hypervisor_*` remove `machine`, and `one_clock_ahead_*` replaces it | Outdated | As strict | `keelkv local` now writes that setting. |
+| `route_failure_*` forces one interleaving instead of random cuts | No, but slow | Narrower, with the same limit | The original passes, with 43 cuts. The replacement was not run without its fix. |
+| `restart_drops_*` has one client and one stop instead of 24 and 12 | No, but slow | Narrower, and checks each result | It fails on 0.3.0. The original passes. |
+| `move_of_large_slot_*` watches a waiting move for 10 s instead of 60 s | No, but slow | Shorter, and requires the move's end | It fails on 0.3.0 with 531 MiB. The original passes with 365 MiB. |
+| `forced_recovery_waits_for_open_record_group` repeats a setup that missed the group | Its setup could fail | As strict | No verdict is retried, and it fails on 0.3.0. |
+| `suspended_primary_*` takes its image later | It depended on a race | Stricter | Without the fix it loses all 100 keys in 3 of 3 runs. |
+| `glide_times_out_*`, `resumed_node_*` and the resent crash are expected failures that may pass | They are new | They cannot report a fix | |
+| `test_upgrade.py` has a generator that follows `MOVED` slot by slot again | It hid a bug | Strict for stops of this release | A stopping node of 0.2.0 or 0.3.0 may still leave a request unanswered, and must not execute it. So the upgrade from those releases can still give such a client a write of unknown outcome. |
