@@ -16,14 +16,24 @@ The timeout was meant for full disks, which stall the log until a snapshot frees
 The timeout publishes only a snapshot without which the log cannot continue: the disks are full, or it holds records that no member has.
 Otherwise the job waits up to 60 s while a primary runs, and then fails. A copy schedules no snapshot while the shard has no primary.
 
+In those two cases the digests travel outside the log. A copy whose log has stalled reports the digest of its committed state in its status.
+A primary keeps the digest from before each uncommitted transaction for that. A replica that is outvoted at its LSN is not asked for a snapshot. If it has begun one, it is
+rebuilt, which cancels the snapshot. It publishes only after its commit LSN has stood still for 2.5 s, or after 60 s.
+
+| Rejected without building it | Reason |
+|---|---|
+| The primary takes the snapshot | Its cut includes writes that a stalled log cannot commit. |
+| The replica rebuilds first, and compares the two results | In a forced recovery, that discards the only copy of the records. |
+
 ## What remains
 
-In those two cases, the records after the last digest, normally a second's worth, are not compared. The digest also ignores the order of a list.
+If no other reachable copy is at the replica's LSN, no second digest exists, and refusing the snapshot would stop the shard for good or lose those records.
+A copy of release 0.3 reports no digest, and a status that is more than 2 s late misses the vote. [digest-ignores-list-order.md](digest-ignores-list-order.md) has the limits of the digest itself.
 
 ## Tests
 
-`test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed`.
+`test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed` and `test_stalled_log_gets_no_snapshot_of_a_diverged_replica`.
 
 ## Cost
 
-A shard without a primary publishes a snapshot only if a digest has confirmed its last record.
+A shard without a primary publishes a snapshot only if a digest has confirmed its last record. Each transaction stores one digest.

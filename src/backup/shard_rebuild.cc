@@ -90,8 +90,7 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
     } else if (!shard::is_digest_record(record)) {
       status = apply_effects(record);
     } else if (has_all_keys_) {
-      digest_mismatch_lsn_ =
-          record == shard::encode_digest_record(database_->get_digest()) ? Lsn() : lsn;
+      digest_mismatch_lsn_ = shard::matches_digest_record(record, *database_) ? Lsn() : lsn;
     }
   });
   KEELKV_RETURN_IF_ERROR(status);

@@ -160,10 +160,24 @@ std::optional<LocatedCopy> ClusterView::find_unsaved_replica(ShardId shard_id) c
     }
   }
   std::erase_if(copies, [&](const LocatedCopy& copy) {
-    return copy.status->role == CopyRole::kLoading ||
+    return copy.status->role == CopyRole::kLoading || is_digest_outvoted(*copy.status) ||
            order.make_commit_key(*copy.status) <= stored_end;
   });
   return copies.empty() ? std::nullopt : std::optional(order.select_newest(copies));
+}
+
+bool ClusterView::is_digest_outvoted(const CopyStatus& copy) const {
+  if (copy.committed_digest == 0) return false;
+  std::map<std::uint64_t, int> weights_by_digest;
+  for (const auto& [node, other] : list_copies(copy.shard_id)) {
+    if (other->committed_digest != 0 && other->commit_lsn == copy.commit_lsn &&
+        other->commit_epoch == copy.commit_epoch) {
+      weights_by_digest[other->committed_digest] += other->was_commit_primary ? 3 : 2;
+    }
+  }
+  const int own_weight = weights_by_digest[copy.committed_digest];
+  return std::ranges::any_of(weights_by_digest,
+                             [&](const auto& entry) { return entry.second > own_weight; });
 }
 
 bool ClusterView::can_take_over(std::string_view node, const CopyStatus& primary) const {

@@ -104,6 +104,9 @@ struct ClusterView {
   bool is_copy_outdated(std::string_view node, ShardId shard_id) const;
   // Returns the newest loaded copy, if no available log member has a log or snapshot as recent.
   std::optional<LocatedCopy> find_unsaved_replica(ShardId shard_id) const;
+  // The copies at the position of `copy` vote with their committed digests, and the primary that
+  // wrote it decides a tie.
+  bool is_digest_outvoted(const CopyStatus& copy) const;
   // Returns the memory that a copy with the data of `source` needs. Each copy compresses by itself,
   // and a full node compresses everything, so the copy that saves the most shows what is possible.
   std::uint64_t estimate_copy_bytes(const CopyStatus& source) const;

@@ -397,7 +397,22 @@ void ControlNode::check_copy_sizes() {
   if (ids != previous_ids) host_.apply_unloaded_shards(ids);
 }
 
+// A snapshot that a stalled log needs is published without a digest record. Rebuilding a diverged
+// copy cancels it before that.
+void ControlNode::check_snapshot_digests() {
+  for (const auto& [id, status] : view_.get_node(self_.name).copies) {
+    if (!status.is_taking_snapshot || !view_.is_digest_outvoted(status)) continue;
+    host_.run_on_copy(id, [lsn = status.commit_lsn](shard::Shard* copy) {
+      if (copy == nullptr || copy->get_role() != shard::Role::kReplica) return;
+      copy->get_rebuilder().report_corruption(
+          {ErrorCode::kCorruption,
+           fmt::format("state digest differs from the other copies' at LSN {}", lsn)});
+    });
+  }
+}
+
 void ControlNode::run_tick() {
+  check_snapshot_digests();
   publish_memory_headroom();
   check_copy_sizes();
   report_system_log();

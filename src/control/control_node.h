@@ -105,6 +105,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void publish_topology();
   void publish_memory_headroom();
   void check_copy_sizes();
+  void check_snapshot_digests();
   void execute_command(CopyCommand command);
 
   io::EventLoop& loop_;

@@ -63,6 +63,10 @@ struct CopyStatus {
   Epoch commit_epoch = 0;
   Epoch snapshot_epoch = 0;
   std::string log_lineage;  // A primary without slots reports LogSession::encode_lineage().
+  // While the log cannot carry a digest record, this is the digest at `commit_lsn` with its lowest
+  // bit set. Otherwise it is 0.
+  std::uint64_t committed_digest = 0;
+  bool was_commit_primary = false;  // This copy was the primary of `commit_epoch`.
 
   // Unlike `memory_bytes`, this is about equal in all copies that have the same data.
   std::uint64_t get_uncompressed_bytes() const { return memory_bytes + saved_bytes; }

@@ -13,6 +13,7 @@ bool store_copy(NodeView& node, CopyStatus copy) {
   const bool is_urgent = is_new || stored.role != copy.role || stored.epoch != copy.epoch ||
                          stored.finished_move_id != copy.finished_move_id ||
                          stored.used_view_mask != copy.used_view_mask ||
+                         stored.committed_digest != copy.committed_digest ||
                          stored.latest_import_move_id != copy.latest_import_move_id;
   stored = std::move(copy);
   return is_urgent;

@@ -66,7 +66,7 @@ KEELKV_MAP_STRUCT(control::CopyStatus, CopyStatus, shard_id, role, epoch, applie
                   owned_slots, finished_move_id, problem, has_primary_diverged, commands_per_second,
                   is_stalled, latest_import_move_id, commit_loss, wrong_clocks, last_change_lsn,
                   used_view_mask, is_forwarding, saved_bytes, commit_epoch, snapshot_epoch,
-                  log_lineage);
+                  log_lineage, committed_digest, was_commit_primary);
 KEELKV_MAP_STRUCT(control::StatusSubscription, StatusSubscription, level);
 KEELKV_MAP_STRUCT(control::FailureReport, FailureReport, nodes);
 KEELKV_MAP_STRUCT(log::PathDelay, PathDelay, node, site, sustained, peak, typical, usual_peak);

@@ -96,13 +96,34 @@ const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
 Lsn ShardCopy::find_last_change_lsn() {
   const store::Database* const database = shard_.find_database();
   if (database == nullptr) return last_change_lsn_;
-  const std::uint64_t digest = database->get_digest();
+  const std::uint64_t digest = database->get_ordered_digest();
   if (std::exchange(last_digest_, digest) != digest) {
     last_change_lsn_ = shard_.get_applied_lsn();
   }
   // A copy can load a snapshot and apply a flush between two calls.
   if (shard_.get_role() == shard::Role::kLoading) last_digest_.reset();
   return last_change_lsn_;
+}
+
+void ShardCopy::fill_committed_digest(control::CopyStatus& status) {
+  // Every data node is told of each change of the digest, so this bounds their rate.
+  constexpr Duration kMinStallDuration = 250ms;
+  const MonotonicTime now = MonotonicClock::now();
+  if (std::exchange(reported_commit_lsn_, status.commit_lsn) != status.commit_lsn)
+    commit_change_time_ = now;
+  if (status.role == control::CopyRole::kLoading) {
+    primary_epoch_ = 0;
+    return;
+  }
+  if (status.role == control::CopyRole::kPrimary) primary_epoch_ = status.epoch;
+  const log::SessionStatus& log_status = shard_.get_log_session().get_status();
+  const store::Database* const database = shard_.find_database();
+  if (database == nullptr || now - commit_change_time_ < kMinStallDuration ||
+      (log_status.has_live_leader && log_status.space_level < SpaceLevel::kCritical)) {
+    return;
+  }
+  if (const auto digest = database->find_committed_digest()) status.committed_digest = *digest | 1;
+  status.was_commit_primary = primary_epoch_ == status.commit_epoch;
 }
 
 control::CopyStatus ShardCopy::get_status() {
@@ -145,6 +166,7 @@ control::CopyStatus ShardCopy::get_status() {
   if (shard_.get_rebuilder().is_unloaded()) status.problem = kUnloadedProblem;
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
+  fill_committed_digest(status);
   snapshots_.fill_status(status);
   return status;
 }

@@ -51,6 +51,7 @@ class ShardCopy final : private shard::ShardHost {
 
  private:
   Lsn find_last_change_lsn();
+  void fill_committed_digest(control::CopyStatus& status);
 
   static constexpr Duration kLatencyWindow = 5s;
 
@@ -93,6 +94,9 @@ class ShardCopy final : private shard::ShardHost {
   std::uint64_t import_headroom_bytes_ = UINT64_MAX;
   std::int64_t accounted_group_bytes_ = 0;
   DataStatistics committed_statistics_;
+  Epoch primary_epoch_ = 0;  // This is the last epoch in which this copy was the primary.
+  Lsn reported_commit_lsn_ = 0;
+  MonotonicTime commit_change_time_;
   std::optional<std::uint64_t> last_digest_;
   Lsn last_change_lsn_ = 0;  // This is the LSN at which last_digest_ was first seen.
   std::optional<UncommittedStatistics> uncommitted_statistics_;

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/injection.h"
+#include "store/database.h"
 
 namespace keelkv::shard {
 
@@ -9,6 +10,11 @@ std::string encode_digest_record(std::uint64_t digest) {
   std::string record(1, static_cast<char>(RecordType::kDigest));
   ByteWriter(record).write_fixed(digest);
   return record;
+}
+
+bool matches_digest_record(std::string_view record, const store::Database& database) {
+  return record == encode_digest_record(database.get_ordered_digest()) ||
+         record == encode_digest_record(database.get_digest());
 }
 
 bool DivergenceMonitor::try_schedule_digest(Lsn last_lsn, MonotonicTime now) {
@@ -21,16 +27,17 @@ bool DivergenceMonitor::try_schedule_digest(Lsn last_lsn, MonotonicTime now) {
 }
 
 Status DivergenceMonitor::check_digest(std::string_view record, Epoch epoch, Lsn lsn,
-                                       std::uint64_t digest) {
+                                       const store::Database& database) {
   checked_lsn_ = lsn;
-  if (record == encode_digest_record(digest) || epoch <= diverged_epoch_) return {};
+  if (matches_digest_record(record, database) || epoch <= diverged_epoch_) return {};
   if (std::exchange(mismatch_lsn_, lsn) == lsn) {
     reach_injection_point("shard_primary_diverged");
     diverged_epoch_ = epoch;
     return {};
   }
   return make_error(ErrorCode::kCorruption,
-                    "state digest {:016x} differs from the primary's at LSN {}", digest, lsn);
+                    "state digest {:016x} differs from the primary's at LSN {}",
+                    database.get_ordered_digest(), lsn);
 }
 
 void DivergenceMonitor::report_rebuild(const Error& cause) {

@@ -15,6 +15,10 @@
 #include "base/types.h"
 #include "shard/record_type.h"
 
+namespace keelkv::store {
+class Database;
+}  // namespace keelkv::store
+
 namespace keelkv::shard {
 
 inline bool is_digest_record(std::string_view record) {
@@ -22,6 +26,8 @@ inline bool is_digest_record(std::string_view record) {
 }
 
 std::string encode_digest_record(std::uint64_t digest);
+// Accepts the digest with or without the order of lists, as `record` does not say which it has.
+bool matches_digest_record(std::string_view record, const store::Database& database);
 
 class DivergenceMonitor {
  public:
@@ -30,9 +36,10 @@ class DivergenceMonitor {
   // Returns whether the primary should append a digest record after `last_lsn` now.
   bool try_schedule_digest(Lsn last_lsn, MonotonicTime now);
 
-  // Checks `record` on a replica whose state before it has `digest`. After an error the copy must
+  // Checks `record` on a replica whose state before it is `database`. After an error the copy must
   // be rebuilt.
-  Status check_digest(std::string_view record, Epoch epoch, Lsn lsn, std::uint64_t digest);
+  Status check_digest(std::string_view record, Epoch epoch, Lsn lsn,
+                      const store::Database& database);
 
   void report_rebuild(const Error& cause);
   void report_recovery() { rebuild_cause_.clear(); }

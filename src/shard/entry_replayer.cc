@@ -64,7 +64,7 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
       receipt_listener_->handle_receipt(*receipt,
                                         {lsn, entry.header.timestamp, apply_earlier_records});
     if (is_digest_record(record)) [[unlikely]] {
-      status = divergence_.check_digest(record, entry.header.epoch, lsn, database.get_digest());
+      status = divergence_.check_digest(record, entry.header.epoch, lsn, database);
     } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {
       if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
     } else if (is_group_record(record)) [[unlikely]] {

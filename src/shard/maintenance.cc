@@ -11,7 +11,10 @@ void Maintenance::tick() {
   }
   if (context_.is_accepting_commands && !context_.session->is_backlog_full()) {
     if (context_.divergence.try_schedule_digest(context_.session->get_last_lsn(), context_.now)) {
-      context_.session->append(encode_digest_record(context_.database->get_digest()));
+      const bool covers_order = context_.host.get_cluster_version() >= ClusterVersion::k3;
+      context_.session->append(encode_digest_record(covers_order
+                                                        ? context_.database->get_ordered_digest()
+                                                        : context_.database->get_digest()));
       context_.last_digest_record = {context_.session->get_last_lsn(),
                                      context_.tracker->get_active_term_id()};
     }

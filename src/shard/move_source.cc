@@ -310,7 +310,10 @@ void MoveSource::freeze_slots(MonotonicTime now) {
   freeze_time_ = now;
   for (std::string chunk; !(chunk = attempt_->exporter->take_chunk()).empty();) send_chunk(chunk);
   attempt_->exporter.reset();
-  attempt_->digest = context_.database->get_digest(make_slot_set(move_->slots));
+  const SlotSet slots = make_slot_set(move_->slots);
+  attempt_->digest = context_.host.get_cluster_version() >= ClusterVersion::k3
+                         ? context_.database->get_ordered_digest(slots)
+                         : context_.database->get_digest(slots);
 
   SlotState state = context_.slots.get_state();
   state.frozen = {attempt_->id, move_->target_shard, move_->slots};

@@ -229,7 +229,9 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
     send_reply({}, transfer, ImportOutcome::kRefused);
   } else if (import_ && import_->attempt == transfer.attempt &&
              import_->chunk_count == finish.chunk_count &&
-             context_.database->get_digest(make_slot_set(transfer.slots)) == finish.digest &&
+             (context_.database->get_ordered_digest(make_slot_set(transfer.slots)) ==
+                  finish.digest ||
+              context_.database->get_digest(make_slot_set(transfer.slots)) == finish.digest) &&
              !is_flush_pending(finish.repeated_flushes)) {
     // The source has used its permission late, and may no longer know of this client's read.
     is_source_being_read |=

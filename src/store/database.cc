@@ -93,6 +93,7 @@ Status Database::merge_from(Database& other) {
   state_->allocator.adopt_all(other.state_->allocator);
   state_->attach_tables(std::move(tables));
   state_->loaded_dictionaries_by_id.merge(other.state_->loaded_dictionaries_by_id);
+  state_->has_loaded_version_1_list |= other.state_->has_loaded_version_1_list;
   return {};
 }
 
@@ -102,7 +103,8 @@ Status Database::finish_loading() {
       return make_error(ErrorCode::kCorruption, "the snapshot lacks dictionary {:016x}", id);
     }
   }
-  return {};
+  return std::exchange(state_->has_loaded_version_1_list, false) ? state_->add_order_digests()
+                                                                 : Status();
 }
 
 KeyCompressor& Database::get_compressor() { return state_->key_compressor; }
@@ -186,6 +188,23 @@ std::uint64_t Database::get_digest(const SlotSet& slots) const {
     }
   }
   return digest;
+}
+
+std::uint64_t Database::get_ordered_digest() const {
+  return get_digest() + state_->keyspace.get_order_digest();
+}
+
+std::uint64_t Database::get_ordered_digest(const SlotSet& slots) const {
+  return get_digest(slots) + state_->keyspace.get_order_digest(slots);
+}
+
+std::optional<std::uint64_t> Database::find_committed_digest() const {
+  const UndoLog& undo_log = state_->undo_log;
+  if (undo_log.is_empty()) return get_ordered_digest();
+  for (const auto& [sequence, digest] : state_->earlier_digests) {
+    if (sequence == undo_log.get_end_sequence() - undo_log.get_size()) return digest;
+  }
+  return std::nullopt;
 }
 
 std::uint64_t Database::get_metadata_digest() const {

@@ -145,6 +145,11 @@ class Database {
   std::uint64_t get_digest() const;
   // Covers the keys and tokens of `slots`.
   std::uint64_t get_digest(const SlotSet& slots) const;
+  // These also cover the order of each list. Copies exchange them from ClusterVersion::k3 on.
+  std::uint64_t get_ordered_digest() const;
+  std::uint64_t get_ordered_digest(const SlotSet& slots) const;
+  // Returns the ordered digest without the uncommitted transactions.
+  std::optional<std::uint64_t> find_committed_digest() const;
   std::uint64_t get_metadata_digest() const;
 
   // The snapshot code in this directory uses this.

@@ -81,6 +81,43 @@ void DatabaseState::load_expiry_watermark() {
       is_stored ? static_cast<UnixMilliseconds>(ByteReader(entry->get_string()).read_varint()) : 0;
 }
 
+Status DatabaseState::add_order_digests() {
+  constexpr std::size_t kScanBatchSize = 64;
+  std::vector<Entry*> entries;
+  for (std::size_t id = 0; (id = keyspace.find_nonempty_table(id, kSlotCount)) < kSlotCount; ++id) {
+    for (std::optional<std::uint64_t> position = 0; position; entries.clear()) {
+      position = keyspace.find_table(id)->keys.scan(*position, kScanBatchSize, entries);
+      for (Entry* entry : entries) {
+        if (!entry->is_compressed() || entry->get_type() != ValueType::kList) continue;
+        auto list = CompressedValue::from_entry(*entry);
+        const std::optional<std::string> block = add_order_digest(list);
+        if (!block) {
+          return make_error(ErrorCode::kCorruption, "the compressed value of key {:?} is damaged",
+                            entry->get_name().substr(0, 100));
+        }
+        list.block = *block;
+        Entry* const completed =
+            allocator.create_compressed_entry(entry->get_name(), list, entry->get_deadline());
+        keyspace.exchange(locate_key(static_cast<TableId>(id), entry->get_name()), entry,
+                          completed);
+        allocator.release(entry);
+      }
+    }
+  }
+  return {};
+}
+
+void DatabaseState::record_digest_before_transaction() {
+  const std::uint64_t sequence = undo_log.get_end_sequence();
+  while (!earlier_digests.empty() && earlier_digests.back().first > sequence)
+    earlier_digests.pop_back();
+  if (earlier_digests.empty() || earlier_digests.back().first < sequence)
+    earlier_digests.emplace_back(sequence, 0);
+  earlier_digests.back().second = keyspace.get_digest() + keyspace.get_order_digest();
+  while (earlier_digests.front().first < sequence - undo_log.get_size())
+    earlier_digests.pop_front();
+}
+
 void DatabaseState::commit_oldest() {
   const UndoRecord& record = undo_log.get_oldest();
   if (record.recycled_size != 0) {

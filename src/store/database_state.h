@@ -2,6 +2,7 @@
 // share. It is internal to this directory.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -84,12 +85,18 @@ struct DatabaseState {
   void handle_hidden_key_change(const KeyLocation& location, bool exists);
   void load_migrating_slots(std::span<const TableId> token_tables);
 
+  // Completes the compressed lists of a snapshot of version 1, once its dictionaries are defined.
+  Status add_order_digests();
+
+  void record_digest_before_transaction();
   void commit_oldest();
   void undo_newest();
 
   Keyspace keyspace;
   Allocator allocator;
   UndoLog undo_log;
+  // This has the ordered digest before each uncommitted transaction, by its first undo sequence.
+  std::deque<std::pair<std::uint64_t, std::uint64_t>> earlier_digests;
   // These are the effects of the current transaction.
   EffectWriter effects;
   std::vector<MutationListener*> listeners;
@@ -120,6 +127,7 @@ struct DatabaseState {
   KeyCompressor key_compressor{*this};
   // The snapshot that is being loaded has used or defined these.
   std::map<std::uint64_t, DictionaryPointer> loaded_dictionaries_by_id;
+  bool has_loaded_version_1_list = false;
   std::size_t fork_bytes = 0;
   // A Fork deletes expired data only in the keys that it has written. Its effects omit the elements
   // of new values, which it either streams or encodes later.
@@ -139,6 +147,7 @@ Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& e
     }
   }
   const std::uint64_t old_digest = value.get_digest();
+  const std::uint32_t old_order_digest = value.get_order_digest();
   const std::size_t old_bytes = value.get_memory_bytes();
   const bool had_field_deadlines = value.has_field_deadlines();
   const Value::Outcome outcome = value.apply(change, inverse);
@@ -155,6 +164,8 @@ Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& e
     }
   }
   keyspace.update_value_digest(location, entry, old_digest);
+  if (value.get_order_digest() != old_order_digest)
+    keyspace.update_order_digest(location, old_order_digest, value.get_order_digest());
   if (value.has_field_deadlines()) [[unlikely]] {
     keyspace.register_deadline(location, entry);
     if (!had_field_deadlines) keyspace.count_field_deadlines(location.table, 1);

@@ -289,6 +289,7 @@ bool EffectApplier::load_compressed_data(Key& key, const KeyedEffect& keyed) {
     converted = {earlier->type, earlier->dictionary_id,
                  convert_block_from_version_1(earlier->block, key.get_name()), earlier->deadline};
     update = &converted;
+    state_.has_loaded_version_1_list |= earlier->type == ValueType::kList;
   }
   if (update == nullptr || keyed.form != KeyForm::kClient || update->type == ValueType::kNone)
     return false;

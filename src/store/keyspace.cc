@@ -21,6 +21,11 @@ std::uint64_t compute_entry_digest(std::uint64_t name_digest, const Entry* entry
   return entry == nullptr ? 0 : compute_key_digest(name_digest, *entry, get_value_digest(*entry));
 }
 
+std::uint32_t get_entry_order_digest(const Entry* entry) {
+  return entry != nullptr && entry->get_type() == ValueType::kList ? get_list_order_digest(*entry)
+                                                                   : 0;
+}
+
 bool has_field_deadlines(const Entry* entry) {
   return entry != nullptr && entry->get_type() == ValueType::kHash &&
          get_earliest_field_deadline(*entry) != kNeverMs;
@@ -77,6 +82,8 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
   const std::uint64_t name_digest = compute_name_digest(location.table, location.name);
   add_digest(table, compute_entry_digest(name_digest, new_entry) -
                         compute_entry_digest(name_digest, old_entry));
+  update_order_digest(location, get_entry_order_digest(old_entry),
+                      get_entry_order_digest(new_entry));
   const int deadline_difference = count_deadline(new_entry) - count_deadline(old_entry);
   table.deadline_count += deadline_difference;
   if (is_served(location.table)) {
@@ -147,6 +154,24 @@ void Keyspace::update_value_digest(const KeyLocation& location, const Entry& ent
                  compute_key_digest(name_digest, entry, old_value_digest));
 }
 
+void Keyspace::update_order_digest(const KeyLocation& location, std::uint32_t old_digest,
+                                   std::uint32_t new_digest) {
+  if (old_digest == new_digest) return;
+  const std::uint64_t name_digest = compute_name_digest(location.table, location.name);
+  const std::uint64_t difference =
+      combine_digest(name_digest, new_digest) - combine_digest(name_digest, old_digest);
+  order_digests_by_table_[location.table] += difference;
+  order_digest_ += difference;
+}
+
+std::uint64_t Keyspace::get_order_digest(const SlotSet& slots) const {
+  std::uint64_t sum = 0;
+  for (const auto& [id, digest] : order_digests_by_table_) {
+    if (id != kMetadataTable && slots[id % kSlotCount]) sum += digest;
+  }
+  return sum;
+}
+
 void Keyspace::register_deadline(const KeyLocation& location, Entry& entry) {
   const UnixMilliseconds deadline = get_earliest_deadline(entry);
   lower_earliest_deadline(deadline);
@@ -193,7 +218,10 @@ DetachedTables Keyspace::detach(TableId first, TableId last) {
     const Table* table = find_table(id);
     if (table == nullptr || table->keys.get_memory_bytes() == 0) continue;
     add_totals(id, *table, -1);
-    tables.emplace_back(id, std::exchange(get_table(id), {}));
+    const auto node = order_digests_by_table_.extract(static_cast<TableId>(id));
+    const std::uint64_t order_digest = node.empty() ? 0 : node.mapped();
+    order_digest_ -= order_digest;
+    tables.emplace_back(id, DetachedTable{std::exchange(get_table(id), {}), order_digest});
   }
   return tables;
 }
@@ -203,7 +231,9 @@ void Keyspace::attach(DetachedTables tables) {
     Table& target = get_table(id);
     KEELKV_CHECK(target.keys.get_size() == 0, "table {} has {} keys", id, target.keys.get_size());
     add_totals(id, target, -1);
-    target = std::move(table);
+    if (table.order_digest != 0) order_digests_by_table_[id] = table.order_digest;
+    order_digest_ += table.order_digest;
+    target = std::move(static_cast<Table&>(table));
     add_totals(id, target, 1);
     if (target.deadline_count > 0) latest_deadline_ = kNeverMs;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <memory>
 #include <span>
@@ -28,7 +30,11 @@ struct alignas(64) Table {
 
 inline bool is_token_table(std::size_t table) { return table - kFirstTokenTable < kSlotCount; }
 
-using DetachedTables = std::vector<std::pair<TableId, Table>>;
+struct DetachedTable : Table {
+  std::uint64_t order_digest = 0;
+};
+
+using DetachedTables = std::vector<std::pair<TableId, DetachedTable>>;
 
 // The tables of all slots, with their totals and digests. Owns the cells but not the entries.
 class Keyspace {
@@ -70,6 +76,9 @@ class Keyspace {
   // Call this after a change inside the Value of `entry`.
   void update_value_digest(const KeyLocation& location, const Entry& entry,
                            std::uint64_t old_value_digest);
+  // Call this after the order digest of the list at `location` has changed.
+  void update_order_digest(const KeyLocation& location, std::uint32_t old_digest,
+                           std::uint32_t new_digest);
   // Call this after a field of `entry` got a deadline, and for an entry that sweep() reported and
   // that still exists.
   void register_deadline(const KeyLocation& location, Entry& entry);
@@ -105,6 +114,8 @@ class Keyspace {
   // Changes whenever a name is bound to another Entry.
   std::uint64_t get_version() const { return version_; }
   std::uint64_t get_digest() const { return digest_; }
+  std::uint64_t get_order_digest() const { return order_digest_; }
+  std::uint64_t get_order_digest(const SlotSet& slots) const;
   // Counts the clients' keys in the served slots.
   KeyCounts get_counts() const { return counts_; }
   TokenTotals get_token_totals() const { return token_totals_; }
@@ -129,6 +140,7 @@ class Keyspace {
 
   std::uint64_t version_ = 0;
   std::uint64_t digest_ = 0;
+  std::uint64_t order_digest_ = 0;
   KeyCounts counts_;
   std::size_t memory_bytes_ = 0;
 
@@ -145,6 +157,8 @@ class Keyspace {
   // One bit per table that has a key, so that scans and sweeps skip the others unread.
   std::array<std::uint64_t, kTableCount / 64 + 1> nonempty_words_{};
   SlotSet served_slots_ = SlotSet().set();
+  // The cache line of a Table has no room for these.
+  absl::flat_hash_map<TableId, std::uint64_t> order_digests_by_table_;
 };
 
 }  // namespace keelkv::store

@@ -18,6 +18,7 @@ void Transaction::reset_progress() {
   dependency_lsn_ = 0;
   previous_lsn_ = undo_log.is_empty() ? Lsn() : undo_log.get_newest().lsn;
   first_undo_sequence_ = undo_log.get_end_sequence();
+  state_.record_digest_before_transaction();
   is_replaying_ = false;
   is_measuring_size_ = false;
   size_change_ = {};

@@ -35,6 +35,13 @@ UnixMilliseconds get_earliest_field_deadline(const Entry& entry) {
   return field ? field->deadline_ms : kNeverMs;
 }
 
+std::uint32_t get_list_order_digest(const Entry& entry) {
+  return entry.is_compressed() ? BlockHeader::from_entry(entry).order_digest
+                               : entry.get_value()->get_order_digest();
+}
+
+static_assert(sizeof(Value) == 32);
+
 Value::Value(ValueType type, std::size_t expected_size) : type_(type) {
   switch (type) {
     case ValueType::kString:
@@ -97,6 +104,20 @@ std::uint64_t Value::compute_digest() const {
   return digest;
 }
 
+std::uint32_t Value::compute_order_terms(std::size_t first_index, std::size_t count) const {
+  const auto& list = std::get<List>(container_);
+  const std::size_t end_index = first_index + count;
+  OrderHasher hasher;
+  if (first_index == 0) hasher.add_list_end();
+  std::size_t index = first_index == 0 ? 0 : first_index - 1;
+  list.visit_forward(index, [&](std::string_view element) {
+    hasher.add_element(element);
+    return ++index <= end_index;
+  });
+  if (end_index == list.size()) hasher.add_list_end();
+  return hasher.get_digest();
+}
+
 Value::Buffer& Value::get_exclusive_buffer() {
   auto& buffer = std::get<BufferPointer>(container_);
   if (buffer->use_count() > 1) buffer = new Buffer(*buffer);
@@ -106,6 +127,7 @@ Value::Buffer& Value::get_exclusive_buffer() {
 std::unique_ptr<Value> Value::copy_header() const {
   auto copy = std::make_unique<Value>(type_, 0);
   copy->digest_ = digest_;
+  copy->order_digest_ = order_digest_;
   return copy;
 }
 
@@ -305,7 +327,9 @@ Value::Outcome Value::apply(const SnapshotRun& run, EffectWriter* /*inverse*/) {
 }
 
 Value::Outcome Value::apply(const effect::InsertElement& change, EffectWriter* inverse) {
+  order_digest_ -= compute_order_terms(change.index, 0);
   std::get<List>(container_).insert(change.index, change.element);
+  order_digest_ += compute_order_terms(change.index, 1);
   digest_ += compute_member_digest(change.element);
   write_inverse(inverse, effect::RemoveElements{change.index, 1});
   return {};
@@ -316,7 +340,9 @@ Value::Outcome Value::apply(const effect::SetElement& change, EffectWriter* inve
   const std::string_view old = list.get_element(change.index);
   digest_ += compute_member_digest(change.element) - compute_member_digest(old);
   write_inverse(inverse, effect::SetElement{change.index, old});
+  order_digest_ -= compute_order_terms(change.index, 1);
   list.replace(change.index, change.element);
+  order_digest_ += compute_order_terms(change.index, 1);
   return {};
 }
 
@@ -328,7 +354,9 @@ Value::Outcome Value::apply(const effect::RemoveElements& change, EffectWriter* 
     write_inverse(inverse, effect::InsertElement{index, element});
     return ++index < change.first_index + change.count;
   });
+  order_digest_ -= compute_order_terms(change.first_index, change.count);
   list.erase(change.first_index, change.count);
+  order_digest_ += compute_order_terms(change.first_index, 0);
   return {};
 }
 

@@ -55,10 +55,13 @@ class Value : public DataAllocated {
     requires std::is_class_v<Container>
       : container_(std::move(container)), type_(type) {
     digest_ = compute_digest();
+    if (type == ValueType::kList) order_digest_ = compute_order_terms(0, get_size());
   }
 
   ValueType get_type() const { return type_; }
   std::uint64_t get_digest() const { return digest_; }
+  // Returns 0 unless the value is a list.
+  std::uint32_t get_order_digest() const { return order_digest_; }
   // Returns the number of elements, or of bytes for a string.
   std::size_t get_size() const;
   std::size_t get_memory_bytes() const;
@@ -158,11 +161,14 @@ class Value : public DataAllocated {
   // Returns a value with this type and digest, for the caller to assign its container.
   std::unique_ptr<Value> copy_header() const;
   std::uint64_t compute_digest() const;
+  // Sums the OrderHasher's terms for `count` list elements and their two neighbors.
+  std::uint32_t compute_order_terms(std::size_t first_index, std::size_t count) const;
   bool load_scores(EffectReader& reader);
   void forget_field(const HashField& field, EffectWriter* inverse);
   void forget_score(const ScoredMember& scored, EffectWriter* inverse);
 
-  std::variant<BufferPointer, List, Set, SortedSet, Hash> container_;
+  [[no_unique_address]] std::variant<BufferPointer, List, Set, SortedSet, Hash> container_;
+  std::uint32_t order_digest_ = 0;  // It occupies the padding of `container_`.
   std::uint64_t digest_ = 0;
   std::uint32_t reference_count_ = 0;
   std::uint16_t capture_count_ = 0;
@@ -180,6 +186,9 @@ inline std::uint64_t get_value_digest(const Entry& entry) {
   return entry.is_inline() ? compute_string_digest(entry.get_string())
                            : entry.get_value()->get_digest();
 }
+
+// Precondition: `entry` is a list.
+std::uint32_t get_list_order_digest(const Entry& entry);
 
 template <typename AnyEffect>
 concept Change = requires(Value& value, const AnyEffect& effect) { value.apply(effect, nullptr); };

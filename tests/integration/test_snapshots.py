@@ -1,6 +1,7 @@
 """Snapshots on real processes: taking, scheduling, trimming and rebuilding from them."""
 
 import json
+import random
 import time
 from collections.abc import Callable
 from typing import Any
@@ -13,6 +14,12 @@ StartCluster = Callable[..., LocalCluster]
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 LARGE_SIZE = 20_000
+# A loaded machine then causes no failover and no timeout.
+FIXED_PRIMARY_SETTINGS = {
+    "log.lease_duration": "2s",
+    "server.write_timeout": "20s",
+    "controller.spread_primaries": "false",
+}
 READS = [
     ("GET", "string"),
     ("PEXPIRETIME", "string"),
@@ -132,3 +139,65 @@ def test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed(
     cluster.kill_nodes("log-a1", "log-b1")
     wait_until(lambda: "no digest of the primary" in str(cluster.get_status()), "the job fails")
     assert cluster.get_shard()["snapshot_lsn"] == 0
+
+
+def restart_with_skipped_records(cluster: LocalCluster, replica: str) -> None:
+    cluster.kill_nodes(replica)
+    cluster.start_nodes(replica, environment={"KEELKV_ENABLE": "bug_skip_record_on_replica"})
+    cluster.wait_until_replicated()
+
+
+def test_replica_with_another_list_order_is_rebuilt(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, settings=FIXED_PRIMARY_SETTINGS)
+    with cluster.create_client() as client:
+        client.execute("RPUSH", "list", "a", "b", "c")
+        cluster.run_cluster("snapshot")
+        wait_until(lambda: cluster.get_shard()["trim_lsn"] > 0, "the log is trimmed")
+        restart_with_skipped_records(cluster, cluster.get_shard()["replicas"][0]["node"])
+        client.execute("LMOVE", "list", "list", "LEFT", "RIGHT")
+    wait_until(lambda: "state digest" in cluster.read_process_logs(1000), "the digests differ")
+
+
+@pytest.mark.parametrize("cause", ["full_disks", "lost_log"])
+def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
+    start_cluster: StartCluster, cause: str
+) -> None:
+    settings = FIXED_PRIMARY_SETTINGS | {
+        "log_nodes.max_disk_size": "54MiB",
+        "log.journal_size": "8MiB",
+        "snapshots.min_log_size": "100GiB",
+        "controller.trim_when_disk_is_low": "false",
+    }
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED,
+        settings=settings,
+        environment={"KEELKV_ENABLE": "bug_omit_digest"},
+    )
+    cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
+    # Of equal replicas, the first takes the snapshot.
+    restart_with_skipped_records(cluster, "data-a1")
+    if cause == "lost_log":
+        cluster.wait_until_healthy()
+        cluster.kill_nodes("log-c1")
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "key", "value")
+        if cause == "full_disks":
+            # A write that cannot grow the data is accepted until the disks are critically full.
+            name = random.Random(0).randbytes(1 << 16)
+            connection.execute("SET", name, 1, "EX", 10_000)
+            with pytest.raises(ReplyError, match="OOM"):
+                for index in range(10_000):
+                    connection.execute("EXPIRE", name, 10_000 + index)
+        assert connection.execute("WAIT", 2, 0) == 2
+    if cause == "full_disks":
+        cluster.run_cluster("snapshot")
+    else:
+        cluster.wipe_nodes("log-a1", "log-b1")
+        cluster.start_nodes("log-a1", "log-b1", "log-c1")
+        wait_until(lambda: cluster.get_shard()["needs_forced_recovery"], "the log is reported lost")
+        cluster.run_cluster("force-recover", "--accept-data-loss", address=connection.address)
+
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") == "value"

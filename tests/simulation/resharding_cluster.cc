@@ -194,8 +194,8 @@ void ReshardingCluster::settle() {
   for (const auto& group : groups_) {
     group->feed_replica();
     if (group->primary->log.session->uncommitted_records.empty() &&
-        group->primary->log.shard.get_database().get_digest() !=
-            group->replica->log.shard.get_database().get_digest()) {
+        group->primary->log.shard.get_database().get_ordered_digest() !=
+            group->replica->log.shard.get_database().get_ordered_digest()) {
       throw ReshardingViolation("a replica differs from its primary");
     }
   }

@@ -327,6 +327,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
         for (const std::string_view section : sections) {
           database->load_snapshot_section(section).value();
         }
+        database->finish_loading().value();
       }
       shard_.get_rebuilder().install_database(std::move(database),
                                               snapshot ? snapshot->position : log::Position{});
@@ -484,7 +485,8 @@ bool ShardApplication::has_converged() {
       shard::Shard& shard = copy.get_shard();
       if (!copy.is_idle() || shard.get_role() == shard::Role::kLoading ||
           shard.get_commit_lsn() != primary.get_applied_lsn() ||
-          shard.get_database().get_digest() != primary.get_database().get_digest()) {
+          shard.get_database().get_ordered_digest() !=
+              primary.get_database().get_ordered_digest()) {
         return false;
       }
       if (has_layer_that_is_never_merged(shard.get_database()))

@@ -58,7 +58,7 @@ CheckedExecutor::Outcome CheckedExecutor::execute(Environment& environment, Argu
     writer.write_error(environment.get_command_table().describe_rejection(arguments));
     return outcome;
   }
-  const std::uint64_t previous_digest = primary_.get_digest();
+  const std::uint64_t previous_digest = primary_.get_ordered_digest();
   store::Transaction& transaction =
       options.uses_replica
           ? replica_.begin({.mode = store::TransactionMode::kReplica, .now_ms = options.now_ms})
@@ -68,19 +68,20 @@ CheckedExecutor::Outcome CheckedExecutor::execute(Environment& environment, Argu
   const std::string effects(transaction.finish().effects);
   outcome.effects_bytes = effects.size();
   if (!effects.empty()) verify_effects(effects, previous_digest, arguments);
-  check_agreement(replica_.get_digest() == primary_.get_digest(), "the replica", arguments);
+  check_agreement(replica_.get_ordered_digest() == primary_.get_ordered_digest(), "the replica",
+                  arguments);
   if (!effects.empty() && options.checks_snapshot) verify_snapshot(arguments);
   return outcome;
 }
 
 void CheckedExecutor::verify_effects(const std::string& effects, std::uint64_t previous_digest,
                                      Arguments arguments) {
-  const std::uint64_t digest = primary_.get_digest();
+  const std::uint64_t digest = primary_.get_ordered_digest();
   store::Defragmenter(store::Relocator::Policy::kEverything).run_step(primary_);
   primary_.roll_back_to(lsn_++);
-  check_agreement(primary_.get_digest() == previous_digest, "the undone state", arguments);
+  check_agreement(primary_.get_ordered_digest() == previous_digest, "the undone state", arguments);
   for (store::Database* database : {&primary_, &replica_}) {
-    check_agreement(database->apply_record(effects) && database->get_digest() == digest,
+    check_agreement(database->apply_record(effects) && database->get_ordered_digest() == digest,
                     "the replayed state", arguments);
     while (database->has_background_work()) database->run_background_step();
   }
@@ -95,7 +96,8 @@ void CheckedExecutor::verify_snapshot(Arguments arguments) {
     check_agreement(restored.load_snapshot_section(section->effects).has_value(), "a section",
                     arguments);
   }
-  check_agreement(restored.get_digest() == primary_.get_digest(), "the snapshot", arguments);
+  check_agreement(restored.get_ordered_digest() == primary_.get_ordered_digest(), "the snapshot",
+                  arguments);
 }
 
 }  // namespace keelkv::commands

@@ -73,8 +73,9 @@ std::vector<ShardId> list_outdated_snapshots(const PlanningInput& input, const N
 
 std::optional<CopyCommand> plan_snapshot(const ClusterView& view, ShardId shard_id) {
   std::vector<LocatedCopy> copies = view.list_copies(shard_id);
-  std::erase_if(copies, [](const LocatedCopy& copy) {
-    return copy.status->role == CopyRole::kLoading || copy.status->is_stalled;
+  std::erase_if(copies, [&view](const LocatedCopy& copy) {
+    return copy.status->role == CopyRole::kLoading || copy.status->is_stalled ||
+           view.is_digest_outvoted(*copy.status);
   });
   if (copies.empty()) return std::nullopt;
   const LocatedCopy chosen = std::ranges::max(copies, {}, [](const LocatedCopy& copy) {

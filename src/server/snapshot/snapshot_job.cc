@@ -147,7 +147,10 @@ Status SnapshotJob::publish_when_confirmed() {
       is_cut_confirmed_ || shard_.get_role() == shard::Role::kPrimary ||
       shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
   if (!is_state_confirmed) {
-    const Duration wait_duration = MonotonicClock::now() - last_step_time_;
+    const MonotonicTime now = MonotonicClock::now();
+    const Lsn commit_lsn = shard_.get_commit_lsn();
+    if (std::exchange(last_commit_lsn_, commit_lsn) != commit_lsn) last_commit_time_ = now;
+    const Duration wait_duration = now - last_step_time_;
     if (wait_duration < kDigestTimeout) return {};
     const log::SessionStatus& status = shard_.get_log_session().get_status();
     if (!is_needed_to_resume_log(status, position_)) {
@@ -155,6 +158,8 @@ Status SnapshotJob::publish_when_confirmed() {
       return make_error(ErrorCode::kTimeout, "no digest of the primary has confirmed LSN {}",
                         position_.lsn);
     }
+    // Once the log has stalled, the copies compare the digests in their statuses instead.
+    if (now - last_commit_time_ < kDigestTimeout && wait_duration < kMaxDigestDelay) return {};
     log_info("shard {}: publishing the snapshot at LSN {} without a later digest of the primary",
              shard_.get_id(), position_.lsn);
   }

@@ -45,6 +45,8 @@ class SnapshotJob {
   bool is_cut_committed_;
   bool is_publishing_ = false;
   MonotonicTime last_step_time_ = start_time_;
+  Lsn last_commit_lsn_ = position_.lsn;
+  MonotonicTime last_commit_time_ = start_time_;
 
   const MemoryBudget* const budget_;
   MemoryReservation queue_memory_;

@@ -124,6 +124,15 @@ std::uint64_t compute_serialized_digest(ValueType type, std::string_view seriali
   return digest;
 }
 
+std::uint32_t compute_serialized_order_digest(std::string_view serialized_list) {
+  OrderHasher hasher;
+  hasher.add_list_end();
+  for (ColumnReader reader(serialized_list); reader.has_next();)
+    hasher.add_element(reader.read_value());
+  hasher.add_list_end();
+  return hasher.get_digest();
+}
+
 void find_field_deadlines(std::string_view serialized, BlockHeader& header) {
   bool has_persistent_field = false;
   for (ColumnReader reader(serialized); reader.has_deadlines() && reader.has_next();) {
@@ -144,7 +153,8 @@ void write_header(const BlockHeader& header, std::string& output) {
   ByteWriter writer(output);
   writer.write_fixed(header.masked_digest);
   writer.write_varint((2 * header.logical_bytes) + (has_field_deadlines ? 1 : 0));
-  writer.write_varint(header.uncompressed_bytes);
+  writer.write_varint((2 * header.uncompressed_bytes) + (header.order_digest != 0 ? 1 : 0));
+  if (header.order_digest != 0) writer.write_fixed(header.order_digest);
   if (!has_field_deadlines) return;
   writer.write_varint(header.earliest_field_deadline);
   writer.write_varint(header.final_field_deadline);
@@ -163,7 +173,9 @@ BlockHeader BlockHeader::read_from(ByteReader& reader) {
   BlockHeader header{.masked_digest = reader.read_fixed<std::uint64_t>()};
   const std::uint64_t size_and_flag = reader.read_varint();
   header.logical_bytes = size_and_flag / 2;
-  header.uncompressed_bytes = reader.read_varint();
+  const std::uint64_t memory_and_flag = reader.read_varint();
+  header.uncompressed_bytes = memory_and_flag / 2;
+  if (memory_and_flag % 2 != 0) header.order_digest = reader.read_fixed<std::uint32_t>();
   if (size_and_flag % 2 != 0) {
     header.earliest_field_deadline = static_cast<UnixMilliseconds>(reader.read_varint());
     header.final_field_deadline = static_cast<UnixMilliseconds>(reader.read_varint());
@@ -296,6 +308,7 @@ void compress_value(ValueType type, std::string_view serialized, std::size_t unc
                     const FrameEncoder& encoder, std::string& output) {
   BlockHeader header{.logical_bytes = serialized.size(), .uncompressed_bytes = uncompressed_bytes};
   if (type == ValueType::kHash) find_field_deadlines(serialized, header);
+  if (type == ValueType::kList) header.order_digest = compute_serialized_order_digest(serialized);
   const std::size_t offset = output.size();
   write_header(header, output);
   encoder.append_frame(serialized, output);
@@ -323,6 +336,19 @@ std::string_view convert_block_from_version_1(std::string_view block, std::strin
       output);
   output.append(reader.get_remaining());
   write_masked_digest(CompressedValue{.block = block}.compute_digest(), 0, output);
+  return output;
+}
+
+std::optional<std::string> add_order_digest(const CompressedValue& list) {
+  const std::optional<std::string_view> serialized = list.decompress_block();
+  if (!serialized) return std::nullopt;
+  ByteReader reader(list.block);
+  BlockHeader header = BlockHeader::read_from(reader);
+  header.order_digest = compute_serialized_order_digest(*serialized);
+  std::string output;
+  write_header(header, output);
+  output.append(reader.get_remaining());
+  write_masked_digest(list.compute_digest(), 0, output);
   return output;
 }
 

@@ -26,6 +26,7 @@ struct BlockHeader {
   UnixMilliseconds earliest_field_deadline = kNoDeadline;
   // This is kNoDeadline unless every field has a deadline.
   UnixMilliseconds final_field_deadline = kNoDeadline;
+  std::uint32_t order_digest = 0;  // Only a list has one.
 };
 
 struct CompressedValue {
@@ -85,6 +86,9 @@ void compress_value(ValueType type, std::string_view serialized, std::size_t unc
 std::string_view convert_block_to_version_1(std::string_view block);
 // `uncompressed_bytes` becomes the size of `key_name` and of the serialized value.
 std::string_view convert_block_from_version_1(std::string_view block, std::string_view key_name);
+// Returns the block of a list with the order digest that version 1 lacks, or nothing if the block
+// is damaged.
+std::optional<std::string> add_order_digest(const CompressedValue& list);
 // Returns null if `serialized` is malformed. Precondition: `type` is that of a container.
 std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized);
 

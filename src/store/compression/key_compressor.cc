@@ -289,8 +289,7 @@ void KeyCompressor::install_result(const CompressionBatch& batch,
   const KeyLocation location = batch.locate_key(candidate);
   Entry* const entry = state_.keyspace.find(location);
   if (entry == nullptr || entry->is_compressed() || entry->get_age() != Entry::kMaxAge) return;
-  // A later pass may have copied a changed value. The digest cannot tell, as it ignores a list's
-  // order.
+  // A later pass may have copied a changed value. The digests miss some permutations of a list.
   if (candidate.pass_number != pass_number_) return entry->set_age(Entry::kMaxAge - 1);
   const CompressedValue value = batch.get_result(candidate);
   const std::size_t new_bytes = CompressedPayload::plan(value, location.name, entry->get_deadline())

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "base/injection.h"
 #include "store/compression/compression_context.h"
@@ -406,6 +407,28 @@ TEST_F(CompressionTest, SnapshotOfClusterVersion2HasOnlyItsEffects) {
   EXPECT_EQ(database_->get_digest(), digest);
   EXPECT_EQ(count_compressed_keys(), kKeyCount);
   check_records();
+}
+
+TEST_F(CompressionTest, ListOrderSurvivesCompressionAndASnapshotOfClusterVersion2) {
+  const auto write_list = [this](std::string_view letters) {
+    execute("list", [&](Transaction& transaction, Key& key) {
+      transaction.delete_key(key);
+      for (const char letter : letters)
+        transaction.push_element(key, ListEnd::kBack, std::string(5000, letter));
+    });
+    return database_->get_ordered_digest();
+  };
+  const std::set digests{write_list("abc"), write_list("bca"), write_list("cba")};
+  EXPECT_EQ(digests.size(), 3);
+  const std::uint64_t digest = database_->get_ordered_digest();
+  advance_time(2min);
+  ASSERT_EQ(count_compressed_keys(), 1);
+  for (const SnapshotSection& section : take_snapshot(ClusterVersion::k2))
+    ASSERT_TRUE(database_->load_snapshot_section(section.effects));
+  ASSERT_TRUE(database_->finish_loading());
+  EXPECT_EQ(count_compressed_keys(), 1);
+  EXPECT_EQ(database_->get_ordered_digest(), digest);
+  EXPECT_EQ(write_list(""), 0);
 }
 
 TEST_F(CompressionTest, DamagedBlockFailsVerificationAndLoading) {

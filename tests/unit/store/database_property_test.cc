@@ -50,7 +50,8 @@ class HistoryTest : public testing::TestWithParam<int> {
     EXPECT_LE(result.dependency_lsn, get_last_lsn() + (result.effects.empty() ? 0 : 1));
     if (!result.effects.empty()) {
       std::string effects(result.effects);
-      pending_.push_back({std::move(effects), workload_.read_all(primary_), primary_.get_digest()});
+      pending_.push_back(
+          {std::move(effects), workload_.read_all(primary_), primary_.get_ordered_digest()});
     }
     return result;
   }
@@ -76,7 +77,7 @@ class HistoryTest : public testing::TestWithParam<int> {
     for (std::size_t count = workload_.draw(pending_.size() + 1); count > 0; --count) {
       const Status status = replica_.apply_record(pending_.front().effects);
       ASSERT_TRUE(status) << status.error().message;
-      ASSERT_EQ(replica_.get_digest(), pending_.front().digest);
+      ASSERT_EQ(replica_.get_ordered_digest(), pending_.front().digest);
       committed_model_ = std::move(pending_.front().model);
       pending_.pop_front();
       ++commit_lsn_;
@@ -88,9 +89,10 @@ class HistoryTest : public testing::TestWithParam<int> {
   void roll_back() {
     pending_.resize(workload_.draw(pending_.size() + 1));
     primary_.roll_back_to(get_last_lsn());
+    ASSERT_EQ(primary_.find_committed_digest(), replica_.get_ordered_digest());
     ASSERT_TRUE(workload_.read_all(primary_) == get_model_at(get_last_lsn()));
-    ASSERT_EQ(primary_.get_digest(),
-              pending_.empty() ? replica_.get_digest() : pending_.back().digest);
+    ASSERT_EQ(primary_.get_ordered_digest(),
+              pending_.empty() ? replica_.get_ordered_digest() : pending_.back().digest);
   }
 
   void expire_keys() {
@@ -281,7 +283,7 @@ TEST_P(HistoryTest, DeletingEverythingReturnsAllCountedMemory) {
 
   EXPECT_EQ(state.allocator.get_memory_bytes(), 0);
   EXPECT_EQ(state.keyspace.get_token_totals().memory_bytes, 0);
-  EXPECT_EQ(primary_.get_digest(), 0);
+  EXPECT_EQ(primary_.get_ordered_digest(), 0);
   EXPECT_EQ(primary_.get_statistics().compressed_bytes, 0);
   EXPECT_EQ(primary_.get_statistics().key_count, 0);
   EXPECT_EQ(primary_.get_statistics().key_with_deadline_count, 0);

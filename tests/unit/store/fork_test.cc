@@ -102,7 +102,7 @@ TEST_P(ForkTest, FragmentsReproduceTheChangesAndAnInstallationCanBeRepeated) {
   const StagedChanges changes(primary_, primary_fork);
   Transaction& transaction = primary_.begin({.now_ms = kNowMs, .lsn = lsn_ + 1});
   changes.install(transaction);
-  EXPECT_EQ(primary_.get_digest(), replica_.get_digest());
+  EXPECT_EQ(primary_.get_ordered_digest(), replica_.get_ordered_digest());
   Model undone_model = model_;
   for (int index = 0; index < 30; ++index) workload_.write(transaction, undone_model);
   std::ignore = transaction.finish();
@@ -110,7 +110,7 @@ TEST_P(ForkTest, FragmentsReproduceTheChangesAndAnInstallationCanBeRepeated) {
   EXPECT_EQ(workload_.read_all(primary_), previous_model);
   changes.install_committed();
   EXPECT_EQ(workload_.read_all(primary_), model_);
-  EXPECT_EQ(primary_.get_digest(), replica_.get_digest());
+  EXPECT_EQ(primary_.get_ordered_digest(), replica_.get_ordered_digest());
 }
 
 TEST_P(ForkTest, PagesShowEachKeyAsOfItsFirstPage) {

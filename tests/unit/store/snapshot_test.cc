@@ -109,7 +109,7 @@ TEST_P(ConcurrentWritesTest, ExportReproducesCurrentStateOfItsSlots) {
   }
   std::erase_if(model_, [&](const auto& entry) { return !slots[get_key_slot(entry.first)]; });
   EXPECT_TRUE(workload_.read_all(target) == model_);
-  EXPECT_EQ(target.get_digest(), source_.get_digest(slots));
+  EXPECT_EQ(target.get_ordered_digest(), source_.get_ordered_digest(slots));
   EXPECT_EQ(target_replica.get_digest(), target.get_digest());
   target.roll_back_to(0);
   EXPECT_EQ(target.get_digest(), 0);
