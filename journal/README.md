@@ -180,6 +180,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [deeply-nested-configuration.md](deeply-nested-configuration.md): A deeply nested TOML key crashed a node.
 - [deleted-journal.md](deleted-journal.md): A log node acknowledged writes into deleted files.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
+- [dictionaries-keep-deleted-values.md](dictionaries-keep-deleted-values.md): Dictionaries kept fragments of deleted values.
 - [digest-ignores-list-order.md](digest-ignores-list-order.md): The digest ignored the order of a list.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.

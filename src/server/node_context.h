@@ -57,7 +57,8 @@ struct NodeContext {
   store::CompressionContext compression{
       .idle_duration = configuration.server.compress_after,
       .run_task = [this](store::BackgroundTask task) { compression_pool.submit(std::move(task)); },
-      .max_task_count = std::size_t{16} * self.worker_count};
+      .max_task_count = std::size_t{16} * self.worker_count,
+      .is_enabled = configuration.server.compression};
   io::ThreadPool compression_pool{"compression", self.worker_count,
                                   io::ThreadPriority::kDeferrable};
 

@@ -1,11 +1,15 @@
 """Players who fit only when compressed survive each change of the access pattern."""
 
+import ctypes
 import os
+import random
+import re
 import time
+from contextlib import suppress
 
 import pytest
 
-from harness import KEELKV, backup, run_bench, run_keelkv, wait_until
+from harness import KEELKV, SITES, Connection, backup, run_bench, run_keelkv, wait_until
 from harness.info import read_info
 from harness.limits import MIB, check_peak_memory, record_write_failures
 from harness.paths import RELEASED_KEELKV
@@ -194,3 +198,73 @@ def test_estimate_and_patterns_agree_with_the_memory_of_a_cluster(start_cluster,
     assert logical_mb * 1e6 == pytest.approx(player_count * PLAYER_BYTES, rel=0.05)
     assert active_mb > logical_mb
     assert idle_mb * 1e6 == pytest.approx(memory_bytes, rel=0.25)
+
+
+def read_snapshot_sections(cluster):
+    """Returns the decompressed sections of all snapshots on one log node."""
+    zstd = ctypes.CDLL("libzstd.so.1")
+    zstd.ZSTD_findFrameCompressedSize.restype = zstd.ZSTD_decompress.restype = ctypes.c_ssize_t
+    buffer, sections = ctypes.create_string_buffer(1 << 23), []
+    for path in cluster.directory.rglob("*"):
+        if not path.is_file() or "log-a1" not in str(path) or "snap" not in path.name:
+            continue
+        with suppress(FileNotFoundError):
+            contents = path.read_bytes()
+            for match in re.finditer(rb"\x28\xb5\x2f\xfd", contents):
+                frame = contents[match.start() :]
+                frame_size = zstd.ZSTD_findFrameCompressedSize(frame, ctypes.c_size_t(len(frame)))
+                if frame_size > 0:
+                    size = zstd.ZSTD_decompress(
+                        buffer, ctypes.c_size_t(len(buffer)), frame, ctypes.c_size_t(frame_size)
+                    )
+                    sections.append(buffer[: max(size, 0)])
+    return b"".join(sections)
+
+
+@pytest.mark.parametrize("is_compression_disabled", [False, True])
+def test_deleted_value_leaves_the_dictionaries(start_cluster, is_compression_disabled):
+    settings = {"server.compress_after": "0s", "server.compression": "true"}
+    cluster = start_cluster(settings=settings, has_clock_shim=True)
+    generator = random.Random(0)
+    secret, schema = generator.randbytes(100), generator.randbytes(600)
+    key_count = 3000
+
+    def execute_for_keys(call_arguments, step):
+        with cluster.create_client() as client:
+            script = f"for i = 1, {key_count}, {step} do redis.call({call_arguments}) end"
+            client.execute("EVAL", script, 1, "{t}", schema, secret, key="{t}")
+
+    def has_secret_in_snapshot():
+        with cluster.create_client() as client:
+            client.execute("SET", "counter", time.time())
+        cluster.run_cluster("snapshot")
+        sections = read_snapshot_sections(cluster)
+        # An empty result means that a newer snapshot has replaced the file.
+        return not sections or any(secret[i : i + 16] in sections for i in range(84))
+
+    execute_for_keys(
+        "'SET', '{t}:' .. i, ARGV[1] .. string.rep(' ', 1000) .. (i % 2 == 1 and ARGV[2] or '') .. i",
+        1,
+    )
+    cluster.wait_until_replicated()
+    for copy in (cluster.wait_for_primary(), *cluster.get_shard()["replicas"]):
+        with Connection(copy["address"]) as connection:
+            wait_until(
+                lambda: f"compressed_keys:{key_count}" in connection.execute("INFO", "memory"),
+                "the keys are compressed",
+            )
+    execute_for_keys("'DEL', '{t}:' .. i", 2)
+    assert has_secret_in_snapshot() and read_snapshot_sections(cluster)
+
+    # The age of a dictionary survives a restart.
+    cluster.stop_cluster()
+    if is_compression_disabled:
+        path = cluster.directory / "keelkv.toml"
+        path.write_text(path.read_text().replace("compression = true", "compression = false"))
+    for site in SITES:
+        for role in ("data", "log"):
+            cluster.get_clocks(f"{role}-{site}1").wall.shift_by(8 * 86_400)
+    cluster.start_cluster()
+    wait_until(lambda: not has_secret_in_snapshot(), "the dictionary is replaced")
+    with cluster.connect_to_primary() as connection:
+        assert connection.execute("STRLEN", "{t}:2") == 1601

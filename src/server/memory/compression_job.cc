@@ -40,12 +40,13 @@ CompressionJob::Progress CompressionJob::run_compressor(ClientPort& port) {
   }
   store::KeyCompressor& compressor = database->get_compressor();
   NodeContext& node = worker_.get_node();
-  if (!node.configuration.server.compression) {
-    compressor.allow_all_promotions();
-    return Progress::kIdle;
-  }
+  const bool is_enabled = node.compression.is_enabled;
+  if (!is_enabled && database->get_statistics().compressed_key_count == 0) return Progress::kIdle;
+  node.compression.trainer.set_time(get_unix_milliseconds());
   compressor.set_context(node.compression);
-  return compressor.run_step(MonotonicClock::now());
+  const Progress progress = compressor.run_step(MonotonicClock::now());
+  if (!is_enabled) compressor.allow_all_promotions();
+  return progress;
 }
 
 // Near the limit, writes depend on this work.

@@ -15,7 +15,11 @@ void CompressionBatch::reserve_buffers() {
 void CompressionBatch::add_candidate(Candidate candidate, const Entry& entry) {
   candidate.name_offset = input_.size();
   candidate.value_offset = input_.append(entry.get_name()).size();
-  serialize_value(entry, input_);
+  if (entry.is_compressed()) {
+    input_.append(CompressedValue::from_entry(entry).decompress_block().value_or(""));
+  } else {
+    serialize_value(entry, input_);
+  }
   candidate.value_bytes = input_.size() - candidate.value_offset;
   candidates_.push_back(std::move(candidate));
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,6 +29,8 @@ class CompressionBatch {
     std::uint64_t pass_number = 0;
     std::size_t bucket_index = 0;  // This is an argument for the RejectionFilter.
     std::size_t memory_bytes = 0;
+    // A value that is compressed again has the checksum of its old block.
+    std::optional<std::uint64_t> old_block_checksum = {};
 
     // The batch sets these.
     std::size_t name_offset = 0;

@@ -22,6 +22,8 @@ struct CompressionContext {
   Duration idle_duration{};
   TaskRunner run_task;
   std::size_t max_task_count = 1;
+  // Otherwise only the values with an expired dictionary are compressed.
+  bool is_enabled = true;
 
   std::atomic<MemoryPressure> pressure = MemoryPressure::kNone;
   // Expansions raise `pressure` themselves once they have taken this much, because the thread that

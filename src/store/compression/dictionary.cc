@@ -83,6 +83,11 @@ std::size_t Dictionary::get_count() {
   return get_registry().dictionaries_by_id.size();
 }
 
+// Frames omit the ID in zstd's header, so that field is free to hold the time.
+std::uint32_t Dictionary::get_sample_time_s() const {
+  return ZSTD_getDictID_fromDict(bytes_.data(), bytes_.size());
+}
+
 Dictionary::~Dictionary() { ZSTD_freeDDict(decoder_tables_); }
 
 void intrusive_ptr_release(Dictionary* dictionary) {

@@ -42,7 +42,9 @@ class Dictionary {
   std::uint64_t get_id() const { return id_; }
   Index get_index() const { return index_; }
   bool is_defined() const { return decoder_tables_ != nullptr; }
-  // These two require is_defined().
+  // These three require is_defined().
+  // Returns the Unix time of the oldest sample. It is arbitrary in a dictionary of release 0.3.
+  std::uint32_t get_sample_time_s() const;
   std::string_view get_bytes() const { return bytes_; }
   const ZSTD_DDict_s* get_decoder_tables() const { return decoder_tables_; }
 

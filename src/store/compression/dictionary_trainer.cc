@@ -4,6 +4,7 @@
 #define ZDICT_STATIC_LINKING_ONLY
 #include <zdict.h>
 
+#include <cstdlib>
 #include <numeric>
 #include <span>
 #include <utility>
@@ -31,7 +32,34 @@ constexpr std::size_t kMaxCountedPatternCount = 4096;
 // Old values keep their dictionaries. With this many, no more are trained.
 constexpr std::size_t kMaxDictionaryCount = 2048;
 
+constexpr std::int64_t kLifetimeSeconds = std::chrono::days(7) / 1s;
+// An expired dictionary stays in use for this long, while its successor collects samples.
+constexpr std::int64_t kRetrainingSeconds = std::chrono::hours(1) / 1s;
+
 }  // namespace
+
+void DictionaryTrainer::set_time(UnixMilliseconds now_ms) {
+  const std::int64_t now_s = now_ms / 1000;
+  if (now_s_ == now_s) return;
+  const std::lock_guard lock(mutex_);
+  now_s_ = now_s;
+  for (auto& [id, group] : groups_) {
+    if (std::abs(now_s - group.samples.first_time_s) > kLifetimeSeconds / 2) group.samples = {};
+    if (!is_expired(group.encoder->get_dictionary().get())) {
+      group.expiry_time_s = 0;
+    } else if (group.expiry_time_s == 0) {
+      group.expiry_time_s = now_s;
+      group.skipped_bytes = 0;
+    } else if (std::abs(now_s - group.expiry_time_s) > kRetrainingSeconds) {
+      group.encoder = std::make_shared<FrameEncoder>(nullptr);
+    }
+  }
+}
+
+bool DictionaryTrainer::is_expired(const Dictionary* dictionary) const {
+  return dictionary != nullptr && now_s_ != 0 &&
+         std::abs(now_s_ - dictionary->get_sample_time_s()) > kLifetimeSeconds;
+}
 
 DictionaryTrainer::EncoderPointer DictionaryTrainer::select_encoder(std::string_view name,
                                                                     ValueType type) {
@@ -51,6 +79,7 @@ DictionaryTrainer::EncoderPointer DictionaryTrainer::sample_and_select_encoder(
     return encoder;
   }
   const std::string_view sample = serialized.substr(0, kMaxBytesPerSample);
+  if (group.samples.sizes.empty()) group.samples.first_time_s = now_s_;
   group.samples.bytes.append(sample);
   group.samples.sizes.push_back(sample.size());
   if (group.samples.bytes.size() < kSampleBytes.get()) return encoder;
@@ -58,6 +87,8 @@ DictionaryTrainer::EncoderPointer DictionaryTrainer::sample_and_select_encoder(
   const Samples samples = std::exchange(group.samples, {});
   group.skipped_bytes = kSampleBytes.get() * kSkippedBytesPerSampleByte;
   lock.unlock();
+  if (is_expired(encoder->get_dictionary().get()))
+    encoder = std::make_shared<FrameEncoder>(nullptr);
   encoder = train_encoder(samples, std::move(encoder));
   lock.lock();
   if (!std::exchange(group.encoder, encoder)->get_dictionary() && encoder->get_dictionary())
@@ -86,6 +117,7 @@ DictionaryTrainer::EncoderPointer DictionaryTrainer::train_encoder(const Samples
   parameters.f = 18;   // These are the bits of their hash.
   parameters.accel = 2;
   parameters.zParams.compressionLevel = FrameEncoder::kLevel;
+  parameters.zParams.dictID = static_cast<unsigned>(samples.first_time_s);
   std::string bytes(kDictionaryBytes, '\0');
   const std::size_t size = ZDICT_trainFromBuffer_fastCover(
       bytes.data(), bytes.size(), samples.bytes.data(), samples.sizes.data(),

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/clock.h"
 #include "store/compression/dictionary.h"
 #include "store/entry.h"
 
@@ -20,6 +21,12 @@ class DictionaryTrainer {
   EncoderPointer sample_and_select_encoder(std::string_view name, ValueType type,
                                            std::string_view serialized);
 
+  // A dictionary holds fragments of values that may have been deleted, so it has a lifetime. This
+  // begins to replace those that have passed it. Without a call, nothing expires.
+  void set_time(UnixMilliseconds now_ms);
+  // `dictionary` may be null.
+  bool is_expired(const Dictionary* dictionary) const;
+
   // This rises whenever a pattern gets its first dictionary.
   std::size_t get_trained_group_count() const { return trained_group_count_; }
 
@@ -29,6 +36,7 @@ class DictionaryTrainer {
   struct Samples {
     std::string bytes;
     std::vector<std::size_t> sizes;
+    std::int64_t first_time_s = 0;
   };
 
   struct Group {
@@ -36,6 +44,7 @@ class DictionaryTrainer {
     // This many bytes pass before the next samples are taken.
     std::size_t skipped_bytes = 0;
     Samples samples;
+    std::int64_t expiry_time_s = 0;  // This is when `encoder` was found expired, or 0.
   };
 
   // This requires `mutex_`. A group is never removed.
@@ -44,6 +53,7 @@ class DictionaryTrainer {
   static EncoderPointer train_encoder(const Samples& samples, EncoderPointer current);
 
   std::atomic<std::size_t> trained_group_count_ = 0;
+  std::atomic<std::int64_t> now_s_ = 0;
   std::mutex mutex_;
   std::map<GroupId, Group> groups_;
   std::map<GroupId, std::size_t> key_counts_without_group_;

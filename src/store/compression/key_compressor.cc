@@ -65,6 +65,7 @@ struct KeyCompressor::Policy {
   Duration pass_duration{};
   // Reads may expand this share of the compressed data for good in each pass.
   double promoted_fraction = 0;
+  bool replaces_dictionaries = true;
 };
 
 // The time per key bounds the share of a worker that passes over many small keys take.
@@ -83,7 +84,7 @@ KeyCompressor::Policy KeyCompressor::choose_policy() const {
                   std::max<Duration>(std::min<Duration>(idle_pass_duration, 1s), key_count * 1us),
               .promoted_fraction = 1.0 / 256};
     case MemoryPressure::kCritical:
-      return {.min_age = 1, .pass_duration = key_count * 250ns};
+      return {.min_age = 1, .pass_duration = key_count * 250ns, .replaces_dictionaries = false};
   }
   std::unreachable();
 }
@@ -129,7 +130,7 @@ void KeyCompressor::assist_after_writes() {
   if (const std::size_t work = get_eager_work(); work > 0 && !state_.is_fork) {
     return compress_synchronously(0, work, /*may_train=*/true);
   }
-  if (context_ == nullptr) return;
+  if (context_ == nullptr || !context_->is_enabled) return;
   const std::size_t memory_bytes = state_.allocator.get_memory_bytes();
   if (const std::uint64_t count = state_.key_expander.get_total_expansion_count();
       std::exchange(assisted_expansion_count_, count) != count &&
@@ -164,7 +165,7 @@ void KeyCompressor::compress_all_keys() {
 void KeyCompressor::compress_synchronously(int min_age, std::size_t max_work, bool may_train) {
   state_.key_expander.keep_expansions();
   DictionaryTrainer own_trainer;
-  const Policy policy{.min_age = min_age};
+  const Policy policy{.min_age = min_age, .replaces_dictionaries = false};
   CompressionBatch batch;
   for (std::size_t work = 0; work < max_work; batch.clear()) {
     const std::optional<std::size_t> added_work = scan_next_keys(policy, batch);
@@ -189,14 +190,17 @@ std::optional<std::size_t> KeyCompressor::scan_next_keys(const Policy& policy,
   scanned_count_ += entries.size();
 
   const std::size_t work = kWorkPerKey * (entries.size() + 1);
+  const std::size_t previous_bytes = batch.get_input_bytes();
 
   // Each loop reads what the one before it has prefetched.
   std::erase_if(entries, [&](Entry* entry) {
     const int age = entry->get_age();
     if (entry->is_compressed()) {
       if (age != 0) entry->set_age(0);
+      if (policy.replaces_dictionaries) offer_compressed_entry(table, *entry, batch);
       return true;
     }
+    if (context_ != nullptr && !context_->is_enabled) return true;
     if (age >= policy.min_age) return age == Entry::kMaxAge && !retries_rejected_values_;
     // A short string stays at age 0, so that its reads take no branch and write no memory.
     if (!entry->is_inline() || get_entry_memory_bytes(*entry) >= kMinMemoryBytes)
@@ -207,7 +211,6 @@ std::optional<std::size_t> KeyCompressor::scan_next_keys(const Policy& policy,
   for (const Entry* entry : entries) {
     if (!entry->is_inline()) entry->get_value()->prefetch_container();
   }
-  const std::size_t previous_bytes = batch.get_input_bytes();
   for (Entry* entry : entries) offer_entry(table, *entry, policy, batch);
   return work + batch.get_input_bytes() - previous_bytes;
 }
@@ -232,6 +235,18 @@ void KeyCompressor::offer_entry(TableId table, Entry& entry, const Policy& polic
     return;
   batch.add_candidate(
       {table, entry.get_type(), location.hash, pass_number_, bucket_index, memory_bytes}, entry);
+}
+
+void KeyCompressor::offer_compressed_entry(TableId table, const Entry& entry,
+                                           CompressionBatch& batch) {
+  if (!context_->trainer.is_expired(CompressedPayload::parse(entry).dictionary)) return;
+  batch.add_candidate(
+      {.table = table,
+       .type = entry.get_type(),
+       .hash = locate_key(table, entry.get_name()).hash,
+       .memory_bytes = BlockHeader::from_entry(entry).uncompressed_bytes,
+       .old_block_checksum = compute_checksum(CompressedValue::from_entry(entry).block)},
+      entry);
 }
 
 bool KeyCompressor::is_backlog_full() const {
@@ -288,7 +303,16 @@ void KeyCompressor::install_result(const CompressionBatch& batch,
                                    const Policy& policy) {
   const KeyLocation location = batch.locate_key(candidate);
   Entry* const entry = state_.keyspace.find(location);
-  if (entry == nullptr || entry->is_compressed() || entry->get_age() != Entry::kMaxAge) return;
+  if (entry == nullptr || entry->is_compressed() != candidate.old_block_checksum.has_value())
+    return;
+  if (entry->is_compressed()) {
+    const std::string_view old_block = CompressedValue::from_entry(*entry).block;
+    if (compute_checksum(old_block) == candidate.old_block_checksum) {
+      replace_entry(location, entry, batch.get_result(candidate));
+    }
+    return;
+  }
+  if (entry->get_age() != Entry::kMaxAge) return;
   // A later pass may have copied a changed value. The digests miss some permutations of a list.
   if (candidate.pass_number != pass_number_) return entry->set_age(Entry::kMaxAge - 1);
   const CompressedValue value = batch.get_result(candidate);
@@ -298,7 +322,12 @@ void KeyCompressor::install_result(const CompressionBatch& batch,
   if (context_ != nullptr)
     context_->rejection_filter.record_result(candidate.bucket_index, candidate.memory_bytes,
                                              has_gain);
-  if (!has_gain || state_.undo_log.find_newest(location) != nullptr) return;
+  if (has_gain) replace_entry(location, entry, value);
+}
+
+void KeyCompressor::replace_entry(const KeyLocation& location, Entry* entry,
+                                  const CompressedValue& value) {
+  if (state_.undo_log.find_newest(location) != nullptr) return;
   // A value that was damaged in memory stays as it is, so that the next snapshot detects it.
   if (value.compute_digest() != get_value_digest(*entry)) return;
   Entry* const compressed =

@@ -49,6 +49,7 @@ class KeyCompressor {
   // Returns the work, in bytes of input to the compressor, or nothing at the end of a pass.
   std::optional<std::size_t> scan_next_keys(const Policy& policy, CompressionBatch& batch);
   void offer_entry(TableId table, Entry& entry, const Policy& policy, CompressionBatch& batch);
+  void offer_compressed_entry(TableId table, const Entry& entry, CompressionBatch& batch);
   bool is_backlog_full() const;
   void count_expanded_bytes(std::size_t byte_count);
   void start_next_pass();
@@ -58,6 +59,7 @@ class KeyCompressor {
   void install_results(CompressionBatch& batch, const Policy& policy);
   void install_result(const CompressionBatch& batch, const CompressionBatch::Candidate& candidate,
                       const Policy& policy);
+  void replace_entry(const KeyLocation& location, Entry* entry, const CompressedValue& value);
   void compress_synchronously(int min_age, std::size_t max_work, bool may_train);
 
   DatabaseState& state_;

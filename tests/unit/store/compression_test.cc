@@ -364,6 +364,33 @@ TEST_F(CompressionTest, DictionaryFollowsAChangeOfTheSchemaAndTheOldOneIsFreed) 
   EXPECT_EQ(Dictionary::get_count(), 1);
 }
 
+TEST_F(CompressionTest, ExpiredDictionaryIsReplacedWithoutLosingAWriteOrTheGain) {
+  constexpr std::int64_t kDayMs = 86'400'000;
+  const auto get_dictionary = [this] {
+    const Entry* entry = database_->get_state().keyspace.find(locate_key(make_name(0)));
+    return DictionaryPointer(CompressedPayload::parse(*entry).dictionary);
+  };
+  context_->trainer.set_time(20'000 * kDayMs);
+  for (int round = 0; round < 2; ++round) {
+    write_records(/*schema=*/1);
+    database_->get_compressor().compress_all_keys();
+  }
+  const std::uint64_t old_id = get_dictionary()->get_id();
+  context_->trainer.set_time(20'008 * kDayMs);
+  advance_time(1min);
+  EXPECT_NE(get_dictionary()->get_id(), old_id);
+  EXPECT_EQ(Dictionary::get_count(), 1);
+  EXPECT_LT(database_->get_statistics().compressed_bytes / kKeyCount, 300);
+
+  context_->trainer.set_time(20'016 * kDayMs);
+  advance_time(1min, /*runs_tasks=*/false);
+  ASSERT_FALSE(tasks_.empty());
+  write_records();
+  database_->get_compressor().compress_all_keys();
+  advance_time(1min);
+  check_records();
+}
+
 TEST_F(CompressionTest, SnapshotLoadsWithoutExpandingAndBeforeItsDictionary) {
   write_records();
   advance_time(1min);
