@@ -268,7 +268,9 @@ void execute_memory_patterns(CommandContext& context) {
   constexpr std::size_t kMaxRowCount = 40;
   context.add_work(kSampleCount * kWorkPerSample);
   store::MemoryReport report;
-  store::KeyspaceReader(context.transaction).report_memory(report, kSampleCount);
+  store::KeyspaceReader reader(context.transaction);
+  reader.report_memory(report, kSampleCount);
+  reader.report_key_tables(report);
   const std::vector<store::PatternUsage> rows = report.list_patterns(kMaxRowCount);
   context.reply.write_map_header(rows.size());
   for (const store::PatternUsage& usage : rows) {

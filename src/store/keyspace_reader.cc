@@ -52,6 +52,10 @@ void KeyspaceReader::wait_for_logged_expiry() {
   if (keyspace.may_have_expired_keys(now_ms)) transaction_.wait_reason_ = WaitReason::kTime;
 }
 
+void KeyspaceReader::report_key_tables(MemoryReport& report) const {
+  report.add_key_tables(state_.keyspace);
+}
+
 void KeyspaceReader::report_memory(MemoryReport& report, std::size_t sample_count) {
   transaction_.depend_on_all_writes();
   report.add_keys(state_.keyspace, sample_count);

@@ -42,6 +42,7 @@ class KeyspaceReader {
   std::vector<std::string_view> list_metadata_names(std::string_view prefix);
   // See MemoryReport::add_keys(). It expands no key.
   void report_memory(MemoryReport& report, std::size_t sample_count);
+  void report_key_tables(MemoryReport& report) const;
 
  private:
   void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);

@@ -188,8 +188,7 @@ def test_estimate_and_patterns_agree_with_the_memory_of_a_cluster(start_cluster,
     inventories = patterns["inventory:{*}*"]
     assert inventories["logical-bytes"] / inventories["keys"] == pytest.approx(12_000, rel=0.1)
     total_bytes = sum(row["memory-bytes"] for row in patterns.values())
-    # The patterns do not include the dictionaries and key tables, a fifth of so small a copy.
-    assert total_bytes == pytest.approx(read_memory_field(cluster, "compressed_bytes"), rel=0.2)
+    assert 0.75 < total_bytes / memory_bytes < 1.07
 
     run_keelkv("export", "--address", cluster.address, tmp_path / "dump.rdb")
     table = run_keelkv("import", "--estimate", tmp_path / "dump.rdb").stdout

@@ -38,6 +38,19 @@ void MemoryReport::add_keys(const Keyspace& keyspace, std::size_t sample_count) 
   }
 }
 
+void MemoryReport::add_key_tables(const Keyspace& keyspace) {
+  std::size_t table_bytes = 0;
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    if (const Table* table = keyspace.find_table(slot))
+      table_bytes += sizeof(Table) + table->keys.get_memory_bytes();
+  }
+  for (auto& [pattern, usage] : usage_by_pattern_) {
+    const double bytes_per_key = static_cast<double>(table_bytes) / keyspace.get_counts().key_count;
+    // add_entry() has counted one cell for each key.
+    usage.memory_bytes += usage.key_count * (bytes_per_key - sizeof(void*));
+  }
+}
+
 void MemoryReport::add_entry(const Entry& entry, double weight) {
   const std::size_t memory_bytes = get_entry_memory_bytes(entry);
   std::size_t logical_bytes = memory_bytes;

@@ -28,6 +28,9 @@ class MemoryReport {
   // Examines about `sample_count` keys of the served slots, and extrapolates to all of them.
   void add_keys(const Keyspace& keyspace, std::size_t sample_count);
 
+  // Divides the memory of the key tables among the keys that have been added.
+  void add_key_tables(const Keyspace& keyspace);
+
   // Returns the `max_row_count` patterns with the most memory. The last row takes the rest.
   std::vector<PatternUsage> list_patterns(std::size_t max_row_count) const;
 
