@@ -238,6 +238,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
 - [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.
 - [patterns-omit-key-tables.md](patterns-omit-key-tables.md): `MEMORY PATTERNS` omitted the key tables.
+- [paused-feed-starves-copy.md](paused-feed-starves-copy.md): A copy stayed loading because each pause of its feed cost a round trip.
 - [paused-read-counts-moved-keys.md](paused-read-counts-moved-keys.md): DBSIZE counted moved keys twice.
 - [pipeline-waits-for-backlog.md](pipeline-waits-for-backlog.md): Bug: each write of a pipeline waited for the backlog in turn.
 - [pops-for-closed-clients.md](pops-for-closed-clients.md): Bug: a blocking pop took an element for a client that had left.

@@ -8,7 +8,7 @@ namespace keelkv::shard {
 namespace {
 
 // A replica applies this much in a few milliseconds. Pausing its feed at once would let a series of
-// slow reads starve it, because each pause discards the entries in flight.
+// slow reads starve it, because each pause ends the feed.
 constexpr std::size_t kMaxDeferredEntryBytes = 256 * kKiB;
 // A worker commits or undoes this many undo records in a few milliseconds.
 constexpr Threshold kMaxInlineUndoCount{"inline_undo_records", 32 * 1024, 8, 400};

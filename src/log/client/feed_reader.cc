@@ -12,6 +12,8 @@ constexpr Duration kAvoidanceDuration = 3s;
 // A second member's status normally follows the first within one round trip.
 constexpr Duration kSecondStatusTimeout = 100ms;
 
+constexpr std::size_t kMaxRetainedBytes = 128 * kKiB;
+
 // A member that has missed an election which skipped epochs may hold commits that the log has lost.
 bool may_have_lost_commits(const Member& member, const LogStatus& status,
                            const MemberReports& reports) {
@@ -101,6 +103,41 @@ void FeedReader::consume_data(const FeedData& data, std::size_t payload_bytes, M
   if (consumed_bytes_ + window_bytes * 3 / 4 < byte_limit_) return;
   byte_limit_ = consumed_bytes_ + window_bytes;
   context_.send(source_, shard_id_, FeedCredit{feed_id_, byte_limit_});
+}
+
+void FeedReader::retain_data(const FeedData& data, std::string_view entries, Lsn applied_lsn) {
+  if (data.feed_id != feed_id_ || entries.empty() ||
+      retained_bytes_ + entries.size() > kMaxRetainedBytes) {
+    return;
+  }
+  Lsn last_lsn = retained_data_.empty() ? applied_lsn : last_retained_lsn_;
+  for (std::string_view remaining = entries; !remaining.empty();) {
+    const std::optional<EntryView> entry = take_verified_entry(remaining);
+    if (!entry || entry->header.first_lsn != last_lsn + 1) return;
+    last_lsn = entry->get_last_lsn();
+  }
+  retained_data_.push_back({std::string(entries), data.state});
+  retained_bytes_ += entries.size();
+  last_retained_lsn_ = last_lsn;
+}
+
+std::optional<FeedReader::RetainedData> FeedReader::take_retained_data() {
+  if (retained_data_.empty()) return std::nullopt;
+  RetainedData data = std::move(retained_data_.front());
+  retained_data_.pop_front();
+  retained_bytes_ -= data.entries.size();
+  return data;
+}
+
+void FeedReader::return_retained_data(RetainedData data) {
+  retained_bytes_ += data.entries.size();
+  retained_data_.push_front(std::move(data));
+}
+
+void FeedReader::discard_retained_data() {
+  retained_data_.clear();
+  retained_bytes_ = 0;
+  feed_id_ = 0;
 }
 
 Watch FeedReader::make_watch(ConnectionId connection, Position applied) const {

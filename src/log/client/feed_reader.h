@@ -1,6 +1,9 @@
 // A follower's subscription to the committed entries of one member, with its flow control.
 #pragma once
 
+#include <deque>
+#include <optional>
+
 #include "log/client/client_context.h"
 #include "log/client/member_tracker.h"
 
@@ -8,6 +11,11 @@ namespace keelkv::log {
 
 class FeedReader {
  public:
+  struct RetainedData {
+    std::string entries;
+    FeedState state = FeedState::kBehind;
+  };
+
   FeedReader(ClientContext& context, ShardId shard_id, MemberTracker& members)
       : context_(context), shard_id_(shard_id), members_(members) {}
   ~FeedReader() { set_lagging(false); }
@@ -23,6 +31,14 @@ class FeedReader {
   bool accept_data(ConnectionId connection, const FeedData& data, Lsn applied_lsn);
   // Call once the accepted data has been applied.
   void consume_data(const FeedData& data, std::size_t payload_bytes, MonotonicTime now);
+
+  // A pause stops the feed. These keep its entries in flight, so that a lagging copy does not pay a
+  // round trip for each pause. retain_data() ignores what does not continue the last feed.
+  void retain_data(const FeedData& data, std::string_view entries, Lsn applied_lsn);
+  std::optional<RetainedData> take_retained_data();
+  // Puts back the part that another pause has left unapplied.
+  void return_retained_data(RetainedData data);
+  void discard_retained_data();
 
   Watch make_watch(ConnectionId connection, Position applied) const;
   bool is_source(ConnectionId connection) const { return source_ == connection; }
@@ -42,6 +58,9 @@ class FeedReader {
   std::uint64_t feed_id_ = 0;
   std::uint64_t consumed_bytes_ = 0;
   std::uint64_t byte_limit_ = 0;
+  std::deque<RetainedData> retained_data_;
+  std::size_t retained_bytes_ = 0;
+  Lsn last_retained_lsn_ = 0;
   bool is_lagging_ = false;
   MonotonicTime progress_time_;
   // Since this time, a member has been known to have later entries, while the feed delivered none.

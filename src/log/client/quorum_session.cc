@@ -249,6 +249,7 @@ void QuorumSession::resume_feed() {
 void QuorumSession::restart_from(Position position) {
   KEELKV_CHECK(!is_leader(), "restart_from on the leader of shard {}", shard_id_);
   applied_ = position;
+  feed_.discard_retained_data();
   is_waiting_for_snapshot_ = false;
   is_caught_up_ = has_reached_feed_end_ = false;
   is_status_stale_ = true;

@@ -92,6 +92,7 @@ class QuorumSession final : public LogSession {
 
   // quorum_session_follower.cc
   MonotonicTime poll_follower(MonotonicTime now);
+  bool apply_retained_data();
   void handle_feed_data(ConnectionId connection, const FeedData& data, std::string_view entries);
   bool apply_entry(const EntryView& entry);
   void require_snapshot(bool has_diverged);

@@ -27,6 +27,7 @@ MonotonicTime QuorumSession::poll_follower(MonotonicTime now) {
     return next_election_check_time_;
   next_election_check_time_ = MonotonicTime::max();
   if (is_paused_ || is_waiting_for_snapshot_) return next_election_check_time_;
+  if (apply_retained_data()) return next_election_check_time_ = now;
 
   // Loading a snapshot is faster than replaying the entries that it covers.
   const bool prefers_snapshot = applied_.lsn == 0 && status_.snapshot.lsn > 0;
@@ -42,6 +43,7 @@ MonotonicTime QuorumSession::poll_follower(MonotonicTime now) {
 
 void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& data,
                                      std::string_view entries) {
+  if (is_paused_) return feed_.retain_data(data, entries, applied_.lsn);
   if (!feed_.accept_data(connection, data, applied_.lsn)) {
     if (!feed_.is_source(connection)) schedule_election_check();
     return;
@@ -60,7 +62,10 @@ void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& da
     listener_.prefetch_entries(entries);
     const std::optional<EntryView> entry = take_verified_entry(entries);
     has_failed = !entry || entry->header.first_lsn != applied_.lsn + 1;
-    if (!has_failed && !apply_entry(*entry)) return;
+    if (!has_failed && !apply_entry(*entry)) {
+      if (is_paused_) feed_.retain_data(data, entries, applied_.lsn);
+      return;
+    }
   }
   if (has_failed) {
     // The member's next status shows whether it has trimmed. Until then the others are tried.
@@ -73,6 +78,24 @@ void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& da
   has_reached_feed_end_ = true;
   is_status_stale_ |= !is_caught_up_ || force_request_.has_value();
   if (leaderless_since_ != MonotonicTime::max()) schedule_election_check();
+}
+
+// Applies one message that has arrived during a pause. Returns false if none is left.
+bool QuorumSession::apply_retained_data() {
+  const std::optional<FeedReader::RetainedData> data = feed_.take_retained_data();
+  if (!data) return false;
+  for (std::string_view entries = data->entries; !entries.empty();) {
+    listener_.prefetch_entries(entries);
+    const std::optional<EntryView> entry = take_verified_entry(entries);
+    if (!entry || entry->header.first_lsn != applied_.lsn + 1) return true;
+    if (!apply_entry(*entry)) {
+      if (is_paused_) feed_.return_retained_data({std::string(entries), data->state});
+      return true;
+    }
+  }
+  has_reached_feed_end_ |= data->state == FeedState::kCurrent;
+  is_status_stale_ |= !is_caught_up_;
+  return true;
 }
 
 // Returns false if the listener has paused or restarted the feed.
