@@ -242,7 +242,7 @@ def test_deleted_value_leaves_the_dictionaries(start_cluster, is_compression_dis
         return not sections or any(secret[i : i + 16] in sections for i in range(84))
 
     execute_for_keys(
-        "'SET', '{t}:' .. i, ARGV[1] .. string.rep(' ', 1000) .. (i % 2 == 1 and ARGV[2] or '') .. i",
+        "'SET', '{t}:' .. i, ARGV[1] .. (' '):rep(1000) .. (i % 2 == 1 and ARGV[2] or '') .. i",
         1,
     )
     cluster.wait_until_replicated()
