@@ -36,11 +36,20 @@ std::optional<Primaries> find_settled_primaries(const ClusterMap& map, const Pla
 }
 
 // Returns whether the target has taken the slots, or can still do so.
-bool can_finish_move(const SlotMove& move, const Primaries& primaries) {
+bool can_finish_move(const ClusterMap& map, const SlotMove& move, const Primaries& primaries) {
   if (!primaries.contains(move.source) || !primaries.contains(move.target)) return true;
   const CopyStatus& source = *primaries.at(move.source).status;
-  return source.finished_move_id >= move.id ||
-         (make_slot_set(move.slots) & ~make_slot_set(source.owned_slots)).none();
+  if (source.finished_move_id >= move.id) return true;
+  const SlotSet slots = make_slot_set(move.slots);
+  // The map and the source have then lost the move's end.
+  const auto has_later_move = [&](const auto& entry) {
+    const CopyStatus& copy = *entry.second.status;
+    if (entry.first == move.target) return copy.finished_move_id > move.id;
+    return copy.finished_move_id >= map.cluster.next_move_id &&
+           (slots & make_slot_set(copy.owned_slots)).any();
+  };
+  return (slots & ~make_slot_set(source.owned_slots)).none() &&
+         std::ranges::none_of(primaries, has_later_move);
 }
 
 // Returns the slots that each shard should own. Of several owners of a slot, one with a move that
@@ -167,7 +176,7 @@ void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input) {
   }
   if (cluster != map.cluster) editor.apply_change(cluster);
   for (const auto& [id, move] : std::map(map.slot_moves)) {
-    if (!can_finish_move(move, *primaries)) editor.apply_change(EraseSlotMove{id});
+    if (!can_finish_move(map, move, *primaries)) editor.apply_change(EraseSlotMove{id});
   }
   const SlotSet moving_slots = list_moving_slots(map);
   for (const auto& [id, slots] : assignment) {

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from regression.log.log_faults import DATA_NODES, LogCluster
-from regression.scenario import IS_CONTROL, SetupError, run_main
+from regression.scenario import IS_CONTROL, SetupError, poll_until, run_main
 
 ADDED_NODES = ["log-a2", "log-b2", "log-c2"]
 
@@ -39,7 +39,7 @@ def main():
         cluster.run_local("start", "a", "b", "c")
         if cluster.force_recovery(timeout_s=20) is None:
             raise SetupError("status did not ask for a forced recovery")
-        time.sleep(5)
+        poll_until(lambda: "shard 1" in str(cluster.get_problems()), 20)
         missing_count, problems = cluster.count_missing_keys(keys, 3), cluster.get_problems()
         return (
             missing_count == 0 or any("shard 1" in problem for problem in problems),

@@ -11,7 +11,7 @@
 import time
 
 from regression.log.log_faults import DATA_NODES, LOG_NODES, LogCluster
-from regression.scenario import IS_CONTROL, SetupError, run_main
+from regression.scenario import IS_CONTROL, SetupError, run_main, wait_until
 
 
 def main():
@@ -36,7 +36,14 @@ def main():
         keys = [f"new:{index}" for index in range(60)]
         keys = [key for key in keys if cluster.call("SET", key, "value", deadline_s=0.1) == "OK"]
         cluster.run_local("start", *target_members)
-        cluster.run_cluster("force-recover", "--accept-data-loss")
+        wait_until(
+            lambda: cluster.run_cluster(
+                "force-recover", "--accept-data-loss", check=False
+            ).returncode
+            == 0,
+            60,
+            "the forced recovery",
+        )
         cluster.wait_until_healthy()
         missing_count = cluster.count_missing_keys(keys)
         return (
