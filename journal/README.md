@@ -268,11 +268,13 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-fails-at-script-limit.md](restore-fails-at-script-limit.md): An archive with over 100,000 scripts could not be restored.
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
 - [restore-includes-later-writes.md](restore-includes-later-writes.md): A restore included later writes with exit status 0.
+- [restore-into-unfinalized-cluster.md](restore-into-unfinalized-cluster.md): A restore into an unfinalized cluster failed after writing keys.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
 - [resumed-memory-image.md](resumed-memory-image.md): A log process resumed from an old memory image, and voted.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
 - [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.
+- [s3-prefix-reported-as-corruption.md](s3-prefix-reported-as-corruption.md): An unusable S3 prefix was reported as corruption.
 - [scan-on-reused-port.md](scan-on-reused-port.md): Bug: a SCAN continued on another shard.
 - [script-caches-exceed-memory.md](script-caches-exceed-memory.md): Bug: compiled scripts on replicas made writes fail.
 - [script-message-overtakes-write.md](script-message-overtakes-write.md): Bug: a script's message overtook an earlier write of its connection.
@@ -314,6 +316,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [unreported-missing-copy.md](unreported-missing-copy.md): `status` missed a copy that did not run.
 - [unreported-xread.md](unreported-xread.md): Bug: an XREAD with `$` that had not blocked yet skipped the entries of a failover.
 - [users-with-many-patterns.md](users-with-many-patterns.md): Users with many key patterns made ACL changes time out.
+- [verify-misses-differences.md](verify-misses-differences.md): `migration verify` missed two kinds of difference.
 - [wait-counts-deposed-primary.md](wait-counts-deposed-primary.md): WAIT counted a deposed primary.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.
 - [writes-on-full-log-disks.md](writes-on-full-log-disks.md): Writes on full log disks took the space that recovery needs.

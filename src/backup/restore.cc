@@ -90,7 +90,7 @@ class Restore {
                         make_slot_ranges(~restored_slots_).front().first,
                         format_timestamp(summary_.time));
     }
-    if (!options_.selector) KEELKV_RETURN_IF_ERROR(write_code());
+    if (!options_.selector && !options_.only_prepares_slots) KEELKV_RETURN_IF_ERROR(write_code());
     return summary_;
   }
 
@@ -189,12 +189,14 @@ class Restore {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (!slots[slot]) continue;
       if (options_.prepare_slot) KEELKV_RETURN_IF_ERROR(options_.prepare_slot(slot, shard));
+      if (options_.only_prepares_slots) continue;
       KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
         if (options_.selector && !options_.selector->matches_key(key.get_name())) return Status();
         ++key_count;
         return write_key(*importer, key);
       }));
     }
+    if (options_.only_prepares_slots) return {};
     KEELKV_RETURN_IF_ERROR(importer->finish());
     log_info("shard {}: {} keys", id, key_count);
     const std::lock_guard lock(mutex_);

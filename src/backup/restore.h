@@ -27,6 +27,8 @@ struct RestoreOptions {
   std::function<void(std::string_view)> report_key;
   // If set, it is called from several threads, before any key of the slot is written.
   std::function<Status(Slot, RebuiltShard&)> prepare_slot;
+  // Calls `prepare_slot`, but writes nothing.
+  bool only_prepares_slots = false;
 };
 
 struct RestoreSummary {

@@ -251,6 +251,12 @@ Status check_endpoint(std::string_view url) {
                     "an S3 archive needs --s3-endpoint http[s]://HOST[:PORT], got {:?}", url);
 }
 
+// Many stores normalize such a path when they write an object, but not when they list it.
+bool has_ambiguous_segment(const std::string& prefix) {
+  const std::string path = "/" + prefix;
+  return path.contains("//") || path.contains("/./") || path.contains("/../");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> open_s3_store(const ArchiveLocation& location) {
@@ -264,9 +270,17 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(const ArchiveLocation& locati
   const std::string_view endpoint = remove_trailing_slashes(location.s3_endpoint);
   KEELKV_RETURN_IF_ERROR(check_endpoint(endpoint));
   KEELKV_ASSIGN_OR_RETURN(S3Credentials credentials, read_s3_credentials(location));
-  return std::make_unique<S3Store>(location,
-                                   fmt::format("{}/{}", endpoint, encode_uri_component(bucket)),
-                                   std::move(prefix), std::move(credentials));
+  const bool is_ambiguous = has_ambiguous_segment(prefix);
+  std::unique_ptr<ObjectStore> store = std::make_unique<S3Store>(
+      location, fmt::format("{}/{}", endpoint, encode_uri_component(bucket)), std::move(prefix),
+      std::move(credentials));
+  if (!is_ambiguous) return store;
+  // Release 0.3 could write such an archive to a store that takes names literally.
+  KEELKV_ASSIGN_OR_RETURN(const bool has_objects, store->has_object_with_prefix(""));
+  if (has_objects) return store;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the prefix of archive {:?} must have no empty, '.' or '..' segment",
+                    location.url);
 }
 
 }  // namespace keelkv::backup

@@ -89,7 +89,33 @@ Status TokenRepair::connect() {
   if (!status && status.error().message.contains("wrong number of arguments")) {
     status.error().message += "; upgrade every node to release 0.4 first";
   }
+  if (status) find_max_token_version();
   return status;
+}
+
+// TOKENSET validates an expired token, and stores nothing. Other errors, such as NOPERM, must not
+// fail a restore that has no token to write.
+void TokenRepair::find_max_token_version() {
+  const Slot slot = selector_ ? make_slot_ranges(selector_->get_slots()).front().first : 0;
+  for (; max_token_version_ > TokenValue::kUnscopedVersion; --max_token_version_) {
+    const Result<resp::Reply> reply = client_.execute_on_key(
+        {"TOKENSET", get_slot_tag(slot), std::string(server::kTokenHashBytes, '0'),
+         TokenValue{.version = max_token_version_}.encode(), "1", "NX"});
+    if (reply || !reply.error().message.contains("a token of format")) return;
+  }
+}
+
+Status TokenRepair::check_archived_formats(Slot slot, RebuiltShard& shard) const {
+  for (const store::Entry* entry : list_archived_tokens(shard, slot)) {
+    const std::uint8_t version = TokenValue::decode(entry->get_string()).version;
+    if (version <= max_token_version_) continue;
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "the archive has idempotency tokens of format {}, but the cluster accepts at most "
+        "format {}; nothing was written; run `keelkv cluster finalize-upgrade` first",
+        version, max_token_version_);
+  }
+  return {};
 }
 
 // This saves a round trip for each slot without tokens.

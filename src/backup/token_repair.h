@@ -22,6 +22,11 @@ class TokenRepair {
   const std::vector<io::Endpoint>& get_known_addresses() const {
     return client_.get_known_addresss();
   }
+  // A cluster whose upgrade is not finalized refuses the tokens of a finalized one.
+  bool accepts_all_formats() const {
+    return max_token_version_ == commands::TokenValue::kWideScopeVersion;
+  }
+  Status check_archived_formats(Slot slot, RebuiltShard& shard) const;
   // A token has only hashes of its keys, so this must name every selected key that the archived
   // state lacks, unless the selector is for a hash tag.
   void add_selected_key(std::string_view name);
@@ -84,6 +89,7 @@ class TokenRepair {
   };
 
   Status find_slots_with_tokens();
+  void find_max_token_version();
   Status visit_tokens(Slot slot, const std::function<void(Token)>& visit);
   bool is_key_of_later_token(std::string_view name) const;
   Coverage compute_coverage(const Token& token) const;
@@ -100,6 +106,7 @@ class TokenRepair {
   const bool has_pattern_;
   // This is true if the whole archive is restored into a cluster without keys.
   bool covers_all_keys_ = false;
+  std::uint8_t max_token_version_ = commands::TokenValue::kWideScopeVersion;
   SlotSet slots_with_tokens_ = ~SlotSet();
   std::mutex mutex_;
   client::ClusterClient client_;

@@ -90,11 +90,13 @@ Status run_verify(const MigrationOptions& arguments) {
   KEELKV_ASSIGN_OR_RETURN(const migration::Options options, arguments.load());
   KEELKV_ASSIGN_OR_RETURN(const migration::Comparison comparison,
                           migration::compare_sides(options));
+  for (const std::string& change : comparison.unreplicated_changes) fmt::print("{}\n", change);
   for (const std::string& difference : comparison.differences) fmt::print("{}\n", difference);
   if (!comparison.differences.empty()) {
     return make_error(ErrorCode::kCorruption, "the source and KeelKV differ");
   }
-  fmt::print("All {} keys are equal.\n", comparison.key_count);
+  fmt::print("All {} keys are equal{}.\n", comparison.key_count,
+             comparison.unreplicated_changes.empty() ? "" : ", except for delivery counts");
   return {};
 }
 

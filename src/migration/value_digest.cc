@@ -73,6 +73,7 @@ struct DigestBuilder {
       stream.visit_pending({group.name}, {}, [&](const store::PendingEntry& pending) {
         add_id(pending.id);
         add_string(pending.consumer);
+        delivery_counts.push_back(pending.delivery_count);
         return true;
       });
     }
@@ -81,18 +82,20 @@ struct DigestBuilder {
   UnixMilliseconds now_ms = 0;
   bool has_expired = false;
   std::uint64_t digest = 0;
+  std::vector<std::uint64_t> delivery_counts = {};
 };
 
 }  // namespace
 
-Result<std::optional<std::uint64_t>> compute_payload_digest(std::string_view payload,
-                                                            UnixMilliseconds now_ms) {
+Result<std::optional<ValueDigest>> compute_payload_digest(std::string_view payload,
+                                                          UnixMilliseconds now_ms) {
   KEELKV_ASSIGN_OR_RETURN(const rdb::PayloadContents contents, rdb::open_payload(payload));
   KEELKV_ASSIGN_OR_RETURN(const rdb::Value value, rdb::restore_value(contents, SIZE_MAX));
   DigestBuilder builder{.now_ms = now_ms};
   builder.add_number(value.index());
   std::visit([&](const auto& contents) { builder.add_value(contents); }, rdb::make_view(value));
-  return builder.has_expired ? std::nullopt : std::optional(builder.digest);
+  if (builder.has_expired) return std::nullopt;
+  return ValueDigest{builder.digest, std::move(builder.delivery_counts)};
 }
 
 }  // namespace keelkv::migration

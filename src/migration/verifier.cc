@@ -16,10 +16,13 @@ constexpr std::size_t kMaxDifferenceCount = 100;
 // A key can change or expire between the two reads, so a difference must persist.
 constexpr int kAttemptCount = 4;
 constexpr Duration kAttemptInterval = 100ms;
+// A source does not replicate an XREADGROUP that reads pending entries again.
+constexpr std::string_view kLowerDeliveryCounts =
+    "has lower delivery counts on KeelKV; a source does not replicate repeated reads";
 
 // `replies` are those of DUMP and PEXPIRETIME. The result is empty for a missing or expired key.
-Result<std::optional<std::uint64_t>> compute_key_digest(std::span<const resp::Reply> replies,
-                                                        UnixMilliseconds now_ms) {
+Result<std::optional<ValueDigest>> compute_key_digest(std::span<const resp::Reply> replies,
+                                                      UnixMilliseconds now_ms) {
   const UnixMilliseconds deadline = replies[1].integer;
   if (replies[0].is_null() || (deadline >= 0 && deadline < now_ms)) return std::nullopt;
   return compute_payload_digest(replies[0].text, now_ms);
@@ -34,12 +37,20 @@ std::string describe_difference(std::span<const resp::Reply> expected,
     return "cannot be decoded: " +
            (expected_digest ? actual_digest : expected_digest).error().message;
   }
-  if (!*expected_digest) return *actual_digest ? "exists only on KeelKV" : "";
-  if (!*actual_digest) return "is missing on KeelKV";
-  if (*expected_digest != *actual_digest) return "has another value on KeelKV";
-  if (actual[1].integer == expected[1].integer) return "";
-  return fmt::format("has the deadline {} on KeelKV, and {} on the source", actual[1].integer,
-                     expected[1].integer);
+  const std::optional<ValueDigest>& expected_value = *expected_digest;
+  const std::optional<ValueDigest>& actual_value = *actual_digest;
+  if (!expected_value) return actual_value ? "exists only on KeelKV" : "";
+  if (!actual_value) return "is missing on KeelKV";
+  if (expected_value->checksum != actual_value->checksum) return "has another value on KeelKV";
+  if (actual[1].integer != expected[1].integer) {
+    return fmt::format("has the deadline {} on KeelKV, and {} on the source", actual[1].integer,
+                       expected[1].integer);
+  }
+  if (actual_value->delivery_counts == expected_value->delivery_counts) return "";
+  if (std::ranges::equal(actual_value->delivery_counts, expected_value->delivery_counts,
+                         std::less_equal()))
+    return std::string(kLowerDeliveryCounts);
+  return "has a higher delivery count on KeelKV";
 }
 
 // Compares keys through its own connections.
@@ -54,10 +65,13 @@ class KeyComparer {
 
   client::ClusterClient& get_client(bool is_source) { return is_source ? source_ : target_; }
 
+  // Each shard of the target must have the libraries of all shards of the source.
   Result<bool> has_equal_libraries() {
     KEELKV_ASSIGN_OR_RETURN(const auto expected, read_source_libraries(source_));
-    KEELKV_ASSIGN_OR_RETURN(const auto actual, transfer::read_libraries(target_));
-    return std::ranges::is_permutation(expected, actual);
+    KEELKV_ASSIGN_OR_RETURN(const auto shard_libraries, transfer::read_libraries_by_shard(target_));
+    return std::ranges::all_of(shard_libraries, [&](const std::vector<std::string>& actual) {
+      return std::ranges::is_permutation(expected, actual);
+    });
   }
 
   // Returns the differences among the keys that a scan of one side has returned.
@@ -118,6 +132,14 @@ class KeyComparer {
   client::ClusterClient target_;
 };
 
+void add_difference(Comparison& comparison, std::string difference) {
+  if (!difference.ends_with(kLowerDeliveryCounts)) {
+    comparison.differences.push_back(std::move(difference));
+  } else if (comparison.unreplicated_changes.size() < kMaxDifferenceCount) {
+    comparison.unreplicated_changes.push_back(std::move(difference));
+  }
+}
+
 }  // namespace
 
 Result<Comparison> compare_sides(const Options& options) {
@@ -148,7 +170,8 @@ Result<Comparison> compare_sides(const Options& options) {
                                   comparer.compare_page(page, scan.is_source));
           const std::lock_guard lock(mutex);
           if (scan.is_source) comparison.key_count += page.size();
-          std::ranges::move(differences, std::back_inserter(comparison.differences));
+          for (std::string& difference : differences)
+            add_difference(comparison, std::move(difference));
           if (comparison.differences.size() < kMaxDifferenceCount) return {};
           return make_error(ErrorCode::kCancelled, "there are too many differences");
         };

@@ -37,6 +37,19 @@ Result<std::vector<std::string>> read_libraries(client::ClusterClient& client) {
   return sources;
 }
 
+Result<std::vector<std::vector<std::string>>> read_libraries_by_shard(
+    client::ClusterClient& client) {
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> lists,
+                          client.execute_on_all_shards({"FUNCTION", "LIST", "WITHCODE"}));
+  std::vector<std::vector<std::string>> shard_libraries;
+  for (const resp::Reply& list : lists) {
+    std::vector<std::string>& sources = shard_libraries.emplace_back();
+    for (const resp::Reply& library : list.elements)
+      sources.emplace_back(find_text(library, "library_code"));
+  }
+  return shard_libraries;
+}
+
 Status scan_primary(client::ClusterClient& client, Slot slot,
                     const std::function<Status(std::span<const resp::Reply>)>& visit_names,
                     std::string_view pattern) {

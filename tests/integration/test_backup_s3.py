@@ -6,7 +6,14 @@ import signal
 import pytest
 
 from harness import wait_until
-from harness.backup import count_archived_keys, run_backup, run_backup_once, write_keys
+from harness.backup import (
+    count_archived_keys,
+    make_backup_arguments,
+    run_backup,
+    run_backup_once,
+    run_tool,
+    write_keys,
+)
 from harness.fake_s3 import make_error_reply, start_fake_s3
 from harness.s3_server import S3_CREDENTIALS
 
@@ -96,3 +103,31 @@ def test_sighup_reloads_credentials_that_are_still_valid(
         write_credentials(credentials_file, "second")
         backup.process.send_signal(signal.SIGHUP)
         wait_until(lambda: "second" in server.received_tokens, "the backup uses the new token")
+
+
+def test_retention_deletes_the_log_before_an_expired_snapshot(cluster, server, archive):
+    write_keys(cluster, "old")
+    run_tool(*make_backup_arguments(cluster, archive), "--once", "--retention", "1ms")
+    first_object = min(name for name in server.objects if "shard-0/log/" in name)
+    with run_backup(cluster, archive, "--retention", "1ms", "--snapshot-interval", "1ms"):
+        write_keys(cluster, "new")
+        cluster.run_cluster("snapshot")
+        wait_until(lambda: first_object not in server.objects, "the first log object is deleted")
+    assert count_archived_keys(archive) == 40
+
+
+def test_ambiguous_prefix_is_refused_unless_it_has_an_archive(cluster, server):
+    def select_archive(prefix):
+        return ["--archive", f"s3://backups/{prefix}", "--s3-endpoint", server.endpoint]
+
+    for prefix in ("a//b", "/a", "a/./b", "a/../b", "a/..", "./a"):
+        arguments = make_backup_arguments(cluster, select_archive(prefix))
+        assert "'..' segment" in run_tool(*arguments, "--once", check=False).stderr
+    assert not server.objects
+
+    write_keys(cluster, "key")
+    run_backup_once(cluster, select_archive("..a/b.//"))
+    server.objects = {
+        name.replace("..a/b./", "a//b/"): body for name, body in server.objects.items()
+    }
+    assert count_archived_keys(select_archive("a//b")) == 20
