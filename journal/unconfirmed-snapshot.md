@@ -37,3 +37,8 @@ A copy of release 0.3 reports no digest, and a status that is more than 2 s late
 ## Cost
 
 A shard without a primary publishes a snapshot only if a digest has confirmed its last record. Each transaction stores one digest.
+
+## An unreliable test
+
+`test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed` failed once under ThreadSanitizer. It polled the status for the job's
+failure, which a node reports only until its next check finds that no snapshot is due. The test now reads the node's log.

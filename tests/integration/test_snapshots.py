@@ -137,7 +137,10 @@ def test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed(
 
     # Without a primary, the replica gives up and says why.
     cluster.kill_nodes("log-a1", "log-b1")
-    wait_until(lambda: "no digest of the primary" in str(cluster.get_status()), "the job fails")
+    wait_until(
+        lambda: "no digest of the primary" in cluster.read_process_logs(1000), "the job fails"
+    )
+    wait_until(lambda: not cluster.get_shard()["is_taking_snapshot"], "the job ends")
     assert cluster.get_shard()["snapshot_lsn"] == 0
 
 
