@@ -172,6 +172,8 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
 - [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
 - [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
+- [cutover-empty-warning.md](cutover-empty-warning.md): A cutover's warning named neither the node nor the cause.
+- [cutover-host-names.md](cutover-host-names.md): A cutover over TLS refused replicas that it had reached by host name.
 - [cutover-late-rollback.md](cutover-late-rollback.md): A failed cutover ended the pause of a successful one.
 - [cutover-plaintext-replica-port.md](cutover-plaintext-replica-port.md): A cutover over TLS refused a reachable replica.
 - [cutover-repeat.md](cutover-repeat.md): A repeated cutover skipped its checks.
@@ -230,6 +232,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [migration-abort-status.md](migration-abort-status.md): The import exited with 0 after an abort.
 - [migration-failed-reload.md](migration-failed-reload.md): A failed reload deleted a complete copy.
 - [migration-incomplete-slots.md](migration-incomplete-slots.md): A copy with missing keys looked complete.
+- [migration-source-demotion.md](migration-source-demotion.md): A planned failover of the source reloaded a lagging import.
 - [migration-source-failover.md](migration-source-failover.md): FAILOVER on the source selected the import.
 - [migration-source-history.md](migration-source-history.md): The import misjudged a restarted or reshaped source.
 - [migration-split-transactions.md](migration-split-transactions.md): KeelKV showed half of a transaction of the source.

@@ -52,6 +52,7 @@ Result<std::vector<ClusterNode>> read_cluster_nodes(client::ClusterClient& sourc
         .id = fields.front(),
         .endpoint = parse_node_address(fields[kAddressIndex]),
         .is_myself = flags.contains("myself"),
+        .is_replica = flags.contains("slave"),
         .is_connected = fields[kLinkStateIndex] == "connected" && !flags.contains("fail")});
     for (const std::string& field : std::span(fields).subspan(kFirstSlotIndex))
       add_slots(field, node);

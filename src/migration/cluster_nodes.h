@@ -11,6 +11,7 @@ struct ClusterNode {
   io::Endpoint endpoint;
   // This is the node that has answered.
   bool is_myself = false;
+  bool is_replica = false;
   bool is_connected = false;
   bool is_importing = false;
   SlotSet slots;

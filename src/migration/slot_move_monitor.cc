@@ -1,5 +1,7 @@
 #include "migration/slot_move_monitor.h"
 
+#include <algorithm>
+
 #include "migration/cluster_nodes.h"
 
 namespace keelkv::migration {
@@ -19,6 +21,15 @@ Result<SlotMoveMonitor::Observation> SlotMoveMonitor::observe_slots(std::int64_t
   const std::lock_guard source_lock(source_mutex_);
   Observation observation{link_.get_received_offset(), {}};
   KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source_, shard_.primary));
+  // After a failover, the next session asks the new primary.
+  const auto has_same_slots = [this](const ClusterNode& node) {
+    return node.slots.count() == shard_.slots.size() &&
+           std::ranges::all_of(shard_.slots, [&](Slot slot) { return node.slots[slot]; });
+  };
+  if (nodes.front().is_replica && std::ranges::any_of(nodes, has_same_slots)) {
+    return make_error(ErrorCode::kUnavailable, "{} is not a primary",
+                      io::format_endpoint(shard_.primary));
+  }
   for (const Slot slot : shard_.slots) {
     observation.departing_slots[slot] =
         nodes.front().exported_slots[slot] || !nodes.front().slots[slot];

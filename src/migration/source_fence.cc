@@ -38,6 +38,15 @@ std::optional<io::Endpoint> find_plaintext_endpoint(const io::Endpoint& node,
   return std::nullopt;
 }
 
+// Returns the numeric address to which a connection to `host` leads, or `host` if that is
+// uncertain.
+std::string resolve_unique_host(const std::string& host) {
+  auto addresses = io::look_up_host(host).value_or(std::vector{host});
+  const auto is_ipv6 = [](const std::string& address) { return address.contains(':'); };
+  if (!std::ranges::all_of(addresses, is_ipv6)) std::erase_if(addresses, is_ipv6);
+  return addresses.size() == 1 ? addresses.front() : host;
+}
+
 client::Command make_pause_command(Duration duration) {
   return {"CLIENT", "PAUSE", std::to_string(duration / 1ms), "WRITE"};
 }
@@ -60,8 +69,11 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       visited[nodes[index]] = infos[index] ? Status() : std::unexpected(infos[index].error());
       if (!infos[index]) continue;
-      if (const auto alias = find_plaintext_endpoint(nodes[index], infos[index]->text))
-        aliases.insert(*alias);
+      if (const auto alias = find_plaintext_endpoint(nodes[index], infos[index]->text)) {
+        // A primary lists numeric addresses, which the certificate may lack.
+        const std::string host = resolve_unique_host(alias->host);
+        aliases.insert({*alias, {host, alias->port}, {host, nodes[index].port}});
+      }
       for (const io::Endpoint& replica : list_connected_replicas(infos[index]->text)) {
         connected.insert(replica);
       }
@@ -135,7 +147,10 @@ Result<std::vector<resp::Reply>> SourceFence::send_in_order(std::span<const io::
       return make_error(ErrorCode::kTimeout, "{} has not answered {} {}",
                         io::format_endpoint(nodes[index]), command[0], command[1]);
     }
-    KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(pause_replies_[first_index + index]));
+    // An error is copied, because open_connections() reads it again.
+    Result<resp::Reply>& reply = pause_replies_[first_index + index];
+    if (!reply) return std::unexpected(reply.error());
+    replies.push_back(std::move(*reply));
   }
   return replies;
 }

@@ -367,7 +367,10 @@ def test_cutover_warns_with_the_acl_rules_of_release_0_3(cluster, standalone, st
     standalone.execute("ACL", "SETUSER", "default", "-client", "+client|pause", "+client|unpause")
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
-    assert "could end the pause" in migration.run_command("cutover", "--timeout", 60).stderr
+    warnings = migration.run_command("cutover", "--timeout", 60).stderr
+    assert "could end the pause" in warnings
+    assert f"{standalone.address}" in warnings
+    assert "NOPERM" in warnings
 
 
 def test_redis_is_migrated(cluster, start_standalone, start_migration):

@@ -12,7 +12,7 @@ def run_openssl(directory, *arguments):
     )
 
 
-def create_tls_options(directory, sections=("client_tls",)):
+def create_tls_options(directory, sections=("client_tls",), subject_name="IP:127.0.0.1"):
     """Creates ca.crt, node.crt and node.key in `directory`. Returns the options of `keelkv local
     up`.
     """
@@ -55,7 +55,7 @@ def create_tls_options(directory, sections=("client_tls",)):
         "-addext",
         "basicConstraints=CA:FALSE",
         "-addext",
-        "subjectAltName=IP:127.0.0.1",
+        f"subjectAltName={subject_name}",
     )
     files = {"certificate_file": "node.crt", "key_file": "node.key", "ca_file": "ca.crt"}
     return [
