@@ -257,6 +257,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md): The documented at-most-once settings did not cover redis-py's pipelines.
 - [refilled-shard-keeps-old-code.md](refilled-shard-keeps-old-code.md): A refilled shard ran a deleted function.
 - [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
+- [rejecting-partition.md](rejecting-partition.md): A partition that rejects connections counted as an observation.
 - [reload-during-start.md](reload-during-start.md): Bug: SIGHUP ended a starting node.
 - [reload-of-foreign-client-certificate.md](reload-of-foreign-client-certificate.md): Bug: a reload accepted another host's certificate for clients.
 - [reload-prompts-for-passphrase.md](reload-prompts-for-passphrase.md): Bug: the reload of an encrypted key hung a node.

@@ -22,4 +22,13 @@ ahead of that member, so a recovery from that member reaches the same count, and
 
 ## Cost
 
-None. Two branches that were both recovered by force still depend on the wall clocks of their candidates.
+Two branches that were both recovered by force now always depend on the wall clocks of their candidates. In `repeated_recovery_loses_to_wrong_clock`, a model reviewer lost
+writes that the earlier rule kept. The new rule stays, because that takes a wrong clock in addition to three recoveries.
+
+## What remains
+
+The same reviewer's `recovery_from_old_disks_is_overruled` defeats both rules, because old disks have an old count. No count can order all branches, since a recovery cannot
+know what the missing member has seen. Both scripts are expected failures.
+
+Two members that follow a recovery could instead outvote the member that it has left out, whatever its epoch. That has not been tried. A starting copy would also have to
+read nothing before two members have answered, because a commit that it reports from the discarded branch blocks every election.

@@ -34,3 +34,6 @@ would stop a shard whenever two sites are cut off and one returns. An image that
 
 While a site is unreachable, a log machine that is suspended for over 1 s stops its shards until the site returns or `force-recover` runs, unless a sole source exists.
 There are two new Protobuf fields, which 0.3 ignores, so its log nodes are not covered.
+
+A model reviewer showed that clocks which drift over 1 s apart without a leader block an election in the same way (`drifted_member_blocks_election`), as does a stopped clock if the data
+nodes restart too. An allowance for drift was rejected: it grows with the wait, so a resumed member would be accepted after a while, and lose the writes.

@@ -27,6 +27,10 @@ and counted its grants. A replica that was suspended in the same way believed th
 the worker had noticed anything, and a read was stale. In one, the clock check was complete with a member that shared the suspension and one that had
 rebooted, neither of which could show it. Wall clocks now count across a reboot, and an election waits for each restarted member's answer.
 
+A model reviewer stopped a shard during a site outage with one faulty clock, in two ways. After a jump of a member's elapsed-time clock, the leader's step-down ended
+observations on intact connections (`clock_jump_during_site_outage_stops_shard`). And a wall clock that was corrected during a restart counted as missed time
+(`wall_clock_step_during_restart_stops_shard`). The wall clock now counts only if the other members could share the copy's suspension, or have reconnected too.
+
 The script used to lose keys only now and then, because the relay delivered the new leader's delayed messages to log-c1. It now restarts
 the other data nodes after the isolation, and lost the keys in 3 of 3 runs without the fix.
 
@@ -38,4 +42,5 @@ the script `suspended_primary_continues_with_reverted_member`.
 ## Cost
 
 A member receives entries one round trip later after a reconnect. A primary steps down after a suspension of over 1 s, as it would with a
-running clock, and also when a member's elapsed-time clock jumps ahead by that much. [Reverts that no clock shows](resumed-memory-image.md#what-remains) remain.
+running clock, and also when a member's elapsed-time clock jumps ahead by that much. While a site is down, a log process whose wall clock steps over 1 s ahead during its restart
+counts as unobserved for a copy that may share a machine with the third member. [Reverts that no clock shows](resumed-memory-image.md#what-remains) remain.

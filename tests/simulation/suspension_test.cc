@@ -118,6 +118,19 @@ TEST_P(Suspension, ReplicaHasNotObservedRestart) {
   restart_holder_later();
 }
 
+// The simulated partition is silent, so the deliberate bug that ignores it stands for a rejection.
+TEST_P(Suspension, RewoundClockEndsObservationBehindRejectingPartition) {
+  start_with_bug("bug_ignore_rewound_clock");
+  scope_.enable_bug("bug_ignore_observation_gap");
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  commit_without_site_a();
+  get_log_node(kSiteB).restore_machine(image);
+  get_log_node(kSiteB).get_clock().jump_by(500ms - kMissedTime);
+  get_log_node(kSiteB).start();
+  end_isolation();
+  restart_holder_later();
+}
+
 TEST_P(Suspension, MemberThatResumesFromImageNeedsThirdMember) {
   start_with_bug("bug_ignore_missed_time");
   get_log_node(kSiteB).resume_image_after(kMissedTime + 1s);

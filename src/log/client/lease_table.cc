@@ -104,7 +104,7 @@ void Lease::compare_clocks(const LeaseResult& result, MonotonicTime now) {
   if (member == membership_.end()) return;
   ClockReading& reading = clock_readings_[member - membership_.begin()];
   const ClockReading previous = std::exchange(reading, make_clock_reading(result));
-  if (has_local_clock_missed_time(previous, reading, /*has_reconnected=*/false, now))
+  if (has_local_clock_missed_time(previous, reading, /*uses_wall_clock=*/false, now))
     has_missed_time_ = true;
 }
 

@@ -85,8 +85,17 @@ bool MemberTracker::record_answer(ConnectionId connection, const LeaseResult& re
   if (peer == nullptr || result.send_time < peer->reading.request_time) return false;
   const ClockReading previous = std::exchange(peer->reading, make_clock_reading(result));
   const bool has_reconnected = previous.request_time < peer->connection_time;
-  if (has_local_clock_missed_time(previous, peer->reading, has_reconnected, now))
+  const bool uses_wall_clock = has_reconnected && !has_independent_clocks(*peer);
+  if (has_local_clock_missed_time(previous, peer->reading, uses_wall_clock, now))
     handle_missed_time(previous.request_time, now);
+  // A partition that rejects connections looks like stopped processes, but the revert still shows.
+  const Duration local_duration = result.send_time - std::exchange(peer->reading_arrival_time, now);
+  if (has_reconnected && has_node_clock_missed_time(previous, peer->reading, local_duration)) {
+    for (Peer& other : peers_) {
+      other.is_observed &= context_.is_connected(other.connection.get_id()) &&
+                           other.connection_time <= previous.request_time;
+    }
+  }
   if (result.send_time >= resumption_time_)
     peer->answered_time = std::max(peer->answered_time, result.send_time);
   has_changed_ |=
@@ -405,6 +414,28 @@ void MemberTracker::start_clock_check(MonotonicTime now) {
   }
 }
 
+// Returns true if the elapsed-time clocks of the members other than `reconnected` would show a
+// suspension of this machine: none can share it, and each that is reachable has stayed connected.
+bool MemberTracker::has_independent_clocks(const Peer& reconnected) const {
+  if (!membership_) return false;
+  const LogClientOptions& options = context_.get_options();
+  bool has_reachable_member = false;
+  for (const Member& member : *membership_) {
+    const Peer* peer = find_peer(member.node.name);
+    if (peer == &reconnected) continue;
+    const LogStatus* status = find_status(member.node.name);
+    const bool is_independent =
+        member.node.site != options.site ||
+        (status != nullptr && status->has_explicit_machine && options.has_explicit_machine &&
+         are_different_machines(status->lease.machine_id, options.machine_id));
+    if (!is_independent) return false;
+    if (peer == nullptr || status == nullptr) continue;
+    if (peer->connection_time > reconnected.reading_arrival_time) return false;
+    has_reachable_member = true;
+  }
+  return has_reachable_member;
+}
+
 // The local clock has missed time after `start_time`. An observation continues only if a connection
 // from before then answers again. One within this machine proves nothing, because both of its ends
 // may have resumed from a memory image.
@@ -413,9 +444,9 @@ void MemberTracker::handle_missed_time(MonotonicTime start_time, MonotonicTime n
   resumption_time_ = now;
   const LogClientOptions& options = context_.get_options();
   for (Peer& peer : peers_) {
-    if (peer.status && peer.connection_time <= start_time &&
+    if (context_.is_connected(peer.connection.get_id()) && peer.connection_time <= start_time &&
         (peer.node.site != options.site ||
-         are_different_machines(peer.status->lease.machine_id, options.machine_id))) {
+         are_different_machines(peer.reading.machine_id, options.machine_id))) {
       peer.answered_time = MonotonicTime::min();
     } else {
       peer.is_observed = peer.is_verified = false;

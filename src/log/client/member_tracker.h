@@ -31,6 +31,7 @@ class MemberTracker {
     // This is Environment::count_unanswered_attempts() when `is_observed` was last set.
     std::uint64_t unanswered_attempt_count = 0;
     ClockReading reading;  // This is the latest one. It outlasts the connection.
+    MonotonicTime reading_arrival_time;
     // This is LogStatus::shard_time minus the local elapsed-time clock at its arrival.
     std::int64_t shard_time_offset_ms = 0;
     // A revert of the node's machine after this time would have broken the connection.
@@ -139,6 +140,7 @@ class MemberTracker {
   bool is_observed(const Peer& peer) const;
   Peer& get_peer(const Member& member);
   void start_clock_check(MonotonicTime now);
+  bool has_independent_clocks(const Peer& reconnected) const;
   void handle_missed_time(MonotonicTime start_time, MonotonicTime now);
   // Returns the statuses of the members that have answered the last clock check, if a quorum has.
   MemberReports get_checked_reports() const;

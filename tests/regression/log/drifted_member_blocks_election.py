@@ -1,0 +1,35 @@
+"""A site that returns from a partition forms a quorum, although its log node's clock has drifted.
+
+1. Isolate site c for 15 s. The elapsed-time clock of log-c1 runs 9% slow meanwhile (the trigger).
+2. Pause site a, and end the isolation. No process restarts, and no machine is suspended.
+3. Expected: a write succeeds within 8 s.
+"""
+
+import time
+
+from regression.documented.cluster_helpers import Clocks
+from regression.log.log_faults import LogCluster
+from regression.scenario import IS_CONTROL, poll_until, run_main
+
+KNOWN_ISSUE = "drifted member blocks election"
+DRIFT_NS_PER_STEP = 0 if IS_CONTROL else -9_000_000
+
+
+def main():
+    with Clocks() as clocks, LogCluster() as cluster:
+        time.sleep(3)  # The primary sends its time once a second.
+        cluster.run_local("isolate", "c")
+        settings = clocks.map_settings("log-c1")
+        for _ in range(150):
+            settings[1] += 2 * DRIFT_NS_PER_STEP
+            time.sleep(0.1)
+        cluster.run_local("pause", "a")
+        time.sleep(3)  # The connections to site a time out.
+        cluster.run_local("heal")
+        cluster.seeds = cluster.seeds[1:]
+        if poll_until(lambda: cluster.call("SET", "key", "value", deadline_s=1) == "OK", 8):
+            return True, "the shard takes writes"
+        return False, f"expected a write to succeed with two sites, got {cluster.get_problems()}"
+
+
+run_main(main)
