@@ -25,6 +25,7 @@ Ownership is in each shard's log, and the controller compared it with the map on
   A third model tester lost the shard's log nodes from the map too, so each data node also asks the log nodes that only its configuration file has.
 - That tester also lost 12 of 41 later writes while the target's log nodes were down, because a shard that could not report counted as having no later move.
   The map now records its forced recovery, and until every shard has reported, `check_slot_recipients()` refuses to force a shard beside one without a reachable log.
+  A fourth model tester passed that check with an empty and a stale member, so the tool refuses `--shard` beside a shard that has no primary and an unreachable member.
 - If the recovered map had an open move, the repair raised `next_move_id` but kept that move. Its source then served the slots for 2 s, and 220 of 569 writes were deleted.
   A move is now erased in the same record if its target, or another owner of its slots, has finished a later one.
 
@@ -42,5 +43,5 @@ One lookup in the topology for each request with a key. `CorrectSlots` needs clu
 ## Tests
 
 `LostSlotMoves` in `tests/unit/control/planner_test.cc`, and in `tests/regression/log`: `slot_repair_deletes_writes_after_recovery`, `slot_repair_deletes_writes_while_target_was_down`,
-`slot_repair_deletes_writes_of_reopened_move`, `forced_recovery_hides_shard_on_added_log_nodes`, `forced_recovery_of_move_source_gives_slots_two_owners`
+`slot_repair_deletes_writes_while_target_lacks_quorum`, `slot_repair_deletes_writes_of_reopened_move`, `forced_recovery_hides_shard_on_added_log_nodes`, `forced_recovery_of_move_source_gives_slots_two_owners`
 and `forced_recovery_of_move_target_leaves_slots_unserved`.

@@ -26,7 +26,8 @@ The server cannot tell which connections belong to one client. Only the last opt
 Each node records the last `DBSIZE`, `KEYS`, `SCAN 0`, `FLUSHALL` and `FLUSHDB` of each connection to the first shard (`FanOutRegistry`). Before another shard refuses one,
 it asks all nodes of the first shard about that command and the client's host. It executes the command if both hold:
 
-- Within 5 s, a client has begun its first such command since a refusal or a topology told it of the moves.
+- Within 5 s, a client has begun its first such command since a refusal told it of the moves. At first a `CLUSTER SLOTS` counted too,
+  and a second model tester's slow client, which had begun with another shard, then left 110 of 600 keys without an error.
 - No connection's last such command precedes the end of the moves. A closed connection counts for ten minutes.
 
 ## What remains
@@ -34,7 +35,8 @@ it asks all nodes of the first shard about that command and the client's host. I
 Each shard still refuses once during a resharding, below cluster version 3, while a node of the first shard is unreachable, and while another connection of the host
 last sent that command before the moves. That connection cannot be told from a slow client's.
 
-A restart loses a node's records. A slow client that spans both that restart and the moves gets no error if another client of its host has just repeated the same command.
+A slow client that spans the moves gets no error if another client of its host has, within 5 s, repeated the same command after a refusal, and no record shows the slow one.
+That needs a restart or move of the first shard's copy meanwhile, or a slow client that began with another shard and whose connection to the first is new or has fetched the topology.
 
 ## Cost
 
@@ -42,4 +44,4 @@ One round trip between nodes for each older connection, and a mutex for these co
 
 ## Tests
 
-`topology/stock_flushall_fails_once_per_shard`, `test_only_the_first_shard_refuses_unless_a_slow_client_has_passed_it`, and `FanOutRegistry.*`.
+`topology/stock_flushall_fails_once_per_shard`, `topology/fan_out_in_other_order_misses_keys`, `test_only_the_first_shard_refuses_unless_a_slow_client_has_passed_it`, and `FanOutRegistry.*`.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 #include "control/site_views.h"
 #include "io/endpoint.h"
 
@@ -135,6 +136,7 @@ Json describe_cluster(const ClusterState& state) {
   return {{"name", state.configuration.cluster.name},
           {"reported_by", state.reporting_node},
           {"is_initialized", map.is_initialized()},
+          {"has_unverified_slots", has_unverified_slots(state.map)},
           {"is_map_confirmed", state.is_map_confirmed},
           {"version", get_version_number(map.get_version())},
           {"newest_version", get_version_number(kNewestClusterVersion)},

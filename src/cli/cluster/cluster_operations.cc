@@ -234,6 +234,24 @@ class RecoveryRun {
   std::map<std::string, Target> targets_;
 };
 
+// An unreachable member of a shard that is not recovered may hold a move of slots from `shard_id`.
+Status check_unselected_shards(const Json& status, ShardId shard_id) {
+  const Json& cluster = status.at("cluster");
+  if (!cluster.value("has_unverified_slots", false) && !cluster.value("is_resharding", false))
+    return {};
+  for (const Json& shard : status.at("shards")) {
+    if (shard.at("id") == shard_id || has_primary(shard)) continue;
+    if (const Json* member = find_element(shard.at("log_members"), "health", "unreachable")) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "shard {} was not recovered: shard {} may have taken some of its slots. Start "
+          "log node {}, or recover both by omitting --shard",
+          shard_id, shard.at("id").dump(), member->at("node").get<std::string>());
+    }
+  }
+  return {};
+}
+
 std::string describe_possible_loss(const std::string& shard_name, const Json& members) {
   std::vector<std::string> parts;
   for (const Json& member : members) {
@@ -345,6 +363,7 @@ Result<bool> ClusterOperations::recover_selection(const Json& status, const Json
     }
   }
   if (required_nodes.empty()) return false;
+  if (shard_id) KEELKV_RETURN_IF_ERROR(check_unselected_shards(status, *shard_id));
   print_text(kDataLossWarning);
   if (!accepts_data_loss) {
     if (shards.empty())

@@ -266,6 +266,7 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
       return false;
     }
     mark_moves_as_reported(*move_id);
+    known_move_limit_ = get_finished_move_limit(port.get_topology());
     return reject_request(&spec, kMissedMoveError);
   }
   if (fan_outs != nullptr && is_first_shard && (spec.name != "scan" || arguments[1] == "0")) {
@@ -298,7 +299,6 @@ void ClientExecutor::handle_delay_end() {
 void ClientExecutor::mark_moves_as_reported(shard::MoveId last_move_id) {
   known_move_id_ = last_move_id;
   has_unconfirmed_fan_out_ = false;
-  known_move_limit_ = get_finished_move_limit(get_port_executor().get_topology());
 }
 
 void ClientExecutor::handle_fan_out_confirmation(shard::MoveId move_id, bool is_confirmed) {

@@ -73,7 +73,7 @@ class ClientExecutor : public RequestRunner {
   bool has_used_key_ = false;
   // This is the shard's last slot move that the client has been able to take into account.
   std::optional<shard::MoveId> known_move_id_;
-  // A refusal or a topology on this connection has followed the cluster's moves with lower ids.
+  // A refusal on this connection has followed the cluster's moves with lower ids.
   shard::MoveId known_move_limit_ = 0;
   std::uint64_t delayed_input_end_ = 0;  // The requests before this offset have had their delay.
   bool has_recorded_fan_out_ = false;
