@@ -299,6 +299,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [tls-buffers-of-idle-connections.md](tls-buffers-of-idle-connections.md): Bug: idle TLS connections kept their largest buffers.
 - [tls-close-notify-ignored.md](tls-close-notify-ignored.md): Bug: a node ignored TLS close_notify.
 - [tls-encrypts-whole-replies.md](tls-encrypts-whole-replies.md): Bug: a large TLS reply was encrypted at once.
+- [token-archived-during-repair.md](token-archived-during-repair.md): A repair kept the token of a write that was archived while it ran.
 - [token-of-refused-block.md](token-of-refused-block.md): The token of a block stored a script's refusal.
 - [token-replay-by-another-user.md](token-replay-by-another-user.md): A token gave a script's reply to another user.
 - [token-scope-inexact.md](token-scope-inexact.md): A repair misjudged which keys a token had written.

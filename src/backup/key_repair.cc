@@ -134,9 +134,13 @@ Status resolve_keys(Archive& archive, const RepairOptions& options, const KeySel
   if (!tokens.has_unresolved_keys()) return {};
   KEELKV_RETURN_IF_ERROR(visit_cluster_keys(options.cluster, all_keys, resolve_key));
   if (!tokens.has_unresolved_keys()) return {};
+  // A backup may have archived a selected key since add_selected_keys().
+  const NameVisitor resolve_other_key = [&](std::string_view name) {
+    if (!selector.matches_key(name)) tokens.resolve_key(name);
+  };
   return read_later_changes(
       archive, options,
-      {.selector = all_keys, .report_key = resolve_key, .reports_snapshot_keys = true});
+      {.selector = all_keys, .report_key = resolve_other_key, .reports_snapshot_keys = true});
 }
 
 Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Request> requests) {
