@@ -199,6 +199,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [exported-library-refused.md](exported-library-refused.md): Valkey refused an export because of a library.
 - [failed-move-kept-member-out.md](failed-move-kept-member-out.md): A promise for a failed move kept a member out for good.
 - [failover-cancels-rebalancing.md](failover-cancels-rebalancing.md): `failover` cancelled a rebalancing.
+- [field-deadlines-compressed-before-finalization.md](field-deadlines-compressed-before-finalization.md): A restart before finalization took a multiple of `max_memory`.
 - [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.

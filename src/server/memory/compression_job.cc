@@ -43,6 +43,8 @@ CompressionJob::Progress CompressionJob::run_compressor(ClientPort& port) {
   const bool is_enabled = node.compression.is_enabled;
   if (!is_enabled && database->get_statistics().compressed_key_count == 0) return Progress::kIdle;
   node.compression.trainer.set_time(get_unix_milliseconds());
+  node.compression.allows_field_deadlines =
+      worker_.get_state().topology->cluster_version >= ClusterVersion::k3;
   compressor.set_context(node.compression);
   const Progress progress = compressor.run_step(MonotonicClock::now());
   if (!is_enabled) compressor.allow_all_promotions();
