@@ -76,11 +76,28 @@ void Allocator::adopt_all(Allocator& other) {
   compression_totals_.uncompressed_bytes += totals.uncompressed_bytes;
 }
 
+void Allocator::discount_common_base(const Value& old_version, const Value& new_version) {
+  const std::size_t common_bytes = old_version.get_common_bytes(new_version);
+  if (common_bytes == 0) return;
+  common_bases_.push_back({&old_version, &new_version, common_bytes});
+  discounted_bytes_ += common_bytes;
+}
+
+void Allocator::count_freed_value(const PendingValue& freed) {
+  memory_bytes_ -= freed.memory_bytes;
+  std::erase_if(common_bases_, [&](const CommonBase& base) {
+    if (base.old_version != freed.value.get() && base.new_version != freed.value.get())
+      return false;
+    discounted_bytes_ -= base.memory_bytes;
+    return true;
+  });
+}
+
 void Allocator::release(Value& value) {
   if (!value.remove_reference()) return;
   PendingValue pending{std::unique_ptr<Value>(&value), value.get_memory_bytes()};
   if (std::size_t budget = kImmediateBudget; value.release_memory(budget)) {
-    memory_bytes_ -= pending.memory_bytes;
+    count_freed_value(pending);
   } else {
     values_.push_back(std::move(pending));
   }
@@ -115,7 +132,7 @@ void Allocator::run_step() {
   std::size_t budget = kStepBudget;
   while (budget > 0 && !values_.empty()) {
     if (!values_.front().value->release_memory(budget)) return;
-    memory_bytes_ -= values_.front().memory_bytes;
+    count_freed_value(values_.front());
     values_.pop_front();
   }
   while (budget > 0 && !tables_.empty()) budget -= std::min(budget, release_next_segment() + 1);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <memory>
@@ -115,11 +116,22 @@ class Allocator {
   std::size_t get_pending_count() const { return values_.size() + tables_.size(); }
   void run_step();
 
-  std::size_t get_memory_bytes() const { return memory_bytes_; }
+  // Counts the common base of a key's two versions once, until either is freed.
+  void discount_common_base(const Value& old_version, const Value& new_version);
+
+  std::size_t get_memory_bytes() const {
+    return memory_bytes_ - std::min(discounted_bytes_, memory_bytes_);
+  }
 
  private:
   struct PendingValue {
     std::unique_ptr<Value> value;
+    std::size_t memory_bytes = 0;
+  };
+
+  struct CommonBase {
+    const Value* old_version = nullptr;
+    const Value* new_version = nullptr;
     std::size_t memory_bytes = 0;
   };
 
@@ -149,17 +161,20 @@ class Allocator {
   }
 
   void empty_free_lists();
+  void count_freed_value(const PendingValue& freed);
   void forget_compressed_entry(const Entry& entry);
 
   std::size_t release_next_segment();
 
   std::size_t memory_bytes_ = 0;
+  std::size_t discounted_bytes_ = 0;
   std::size_t free_list_bytes_ = 0;
   // It is indexed by size / kFreeListStepBytes. Index 0 is the 8-byte class.
   std::array<std::vector<char*>, kMaxRecycledEntryBytes / kFreeListStepBytes + 1> free_lists_;
   CompressionTotals compression_totals_;
   std::deque<PendingValue> values_;
   std::deque<KeyTable> tables_;
+  std::vector<CommonBase> common_bases_;
 };
 
 }  // namespace keelkv::store

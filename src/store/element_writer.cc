@@ -67,6 +67,10 @@ inline void ElementWriter::meter_change(std::size_t byte_count) const {
 
 template <typename AnyChange>
 auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
+  if (const std::size_t growth_bytes = state_.undo_log.get_growth_bytes();
+      growth_bytes >= kMiB && !is_replaying_) [[unlikely]] {
+    announce_allocation(growth_bytes);
+  }
   prepare_write(key);
   if (!key.exists()) {
     if constexpr (kIsRemoval<AnyChange>) return Value::Outcome{.is_changed = false};

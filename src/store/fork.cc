@@ -223,6 +223,9 @@ StagedChanges::StagedChanges(Database& origin, Fork& fork) : origin_(origin) {
       Value& value = state.allocator.adopt(entry->get_value()->take_contents());
       entry = state.allocator.create_entry(key.name, value, entry->get_deadline());
       state.layer_merger.add_value(value);
+      const Entry* const old_entry = state.keyspace.find(key.locate());
+      if (old_entry != nullptr && !old_entry->is_inline())
+        state.allocator.discount_common_base(*old_entry->get_value(), value);
     }
     changes_.push_back({std::move(key), entry});
   }

@@ -115,6 +115,10 @@ class UndoLog {
   void compact();
 
   std::size_t get_memory_bytes() const;
+  // Returns how much the next push() will allocate.
+  std::size_t get_growth_bytes() const {
+    return get_size() > ring_mask_ ? 2 * (get_memory_bytes() - inverses_.get_size()) : 0;
+  }
 
  private:
   std::uint64_t get_inverse_begin(const UndoRecord& record) const {

@@ -81,6 +81,18 @@ std::size_t Value::get_excess_change_bytes() const {
   return change_bytes;
 }
 
+std::size_t Value::get_common_bytes(const Value& other) const {
+  std::size_t common_bytes = 0;
+  visit_layers(container_, [&]<typename Container>(const Container&, auto& layers) {
+    const auto* container = other.get_if<Container>();
+    auto* other_layers =
+        container == nullptr ? nullptr : Sharing<Container>::find_layers(*container);
+    if (other_layers != nullptr && other_layers->get_base() == layers.get_base())
+      common_bytes = layers.get_base()->get_memory_bytes();
+  });
+  return common_bytes;
+}
+
 Value::MergeState Value::merge_changes(std::size_t max_change_count) {
   MergeState state = MergeState::kComplete;
   visit_layers(container_, [&]<typename Container>(Container& container, auto& layers) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/injection.h"
+#include "base/work_monitor.h"
 #include "store/database_state.h"
 #include "store/defragmenter.h"
 #include "store/types/sorted_set.h"
@@ -135,6 +136,46 @@ TEST_P(ForkTest, PagesShowEachKeyAsOfItsFirstPage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForkTest, testing::Range(0, 8));
+
+void push_elements(Transaction& transaction, std::size_t count) {
+  Key key = transaction.open("list");
+  for (; count > 0; --count) transaction.push_element(key, ListEnd::kBack, std::string(100, 'x'));
+}
+
+TEST(ForkMemoryTest, TwoVersionsOfAKeyCountTheirCommonBaseOnce) {
+  Database database;
+  Transaction& transaction = database.begin({.lsn = 1});
+  push_elements(transaction, 100'000);
+  std::ignore = transaction.finish();
+  database.mark_committed(1);
+  const std::size_t old_bytes = database.get_memory_bytes();
+  {
+    const KeyName key_name = make_key_name("list");
+    Fork fork(database, {&key_name, 1});
+    push_elements(fork.begin_transaction(), 1);
+    ASSERT_TRUE(fork.finish_transaction());
+    const StagedChanges changes(database, fork);
+    EXPECT_NEAR(database.get_memory_bytes(), old_bytes, 64 * kKiB);
+    changes.install_committed();
+    EXPECT_NEAR(database.get_memory_bytes(), old_bytes, 64 * kKiB);
+  }
+  finish_background_work(database);
+  EXPECT_NEAR(database.get_memory_bytes(), old_bytes, 64 * kKiB);
+}
+
+TEST(ForkMemoryTest, GrowthOfTheUndoLogIsAnnounced) {
+  struct AllocationRecorder final : WorkMonitor {
+    void check_work(std::size_t byte_count) override {
+      max_bytes = std::max(max_bytes, byte_count);
+    }
+    void record_remote_free(std::size_t /*byte_count*/) override {}
+    std::size_t max_bytes = 0;
+  } recorder;
+  const WorkMonitor::Scope scope(&recorder);
+  Database database;
+  push_elements(database.begin({.lsn = 1}), 100'000);
+  EXPECT_GE(recorder.max_bytes, 100'000 * sizeof(UndoRecord));
+}
 
 TEST(ForkStreamTest, BuildingBlocksUntilItsFragmentsAreTakenOrAbandoned) {
   constexpr std::size_t kMemberCount = 100;

@@ -1,0 +1,17 @@
+# Large removals made other writes fail, or exceeded the memory limit
+
+**Found by** `test_no_command_breaks_a_limit` in `make soak`, repeated on a busy machine with a trace of the memory monitor's samples.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| During an `SPOP` of 80,000 members, another client got `OOM`. The node counted 199 MiB of data, and had allocated 173 MiB. | A fork's result shares its base with the key's old version. Each counted that base until the commit had freed the old version. | The allocator counts a common base once. |
+| An `LREM` of 200,000 ranges took a node of 224 MiB to 254 MiB. | The undo log doubled to 20 MiB between two checks of the reservation. | A change of an element announces that growth first. |
+
+My first guesses, freed data pages and a replica's replay, were wrong: the trace showed no free pages, and both excesses on the primary.
+
+**What remains.** A fork that adds a layer to a value has another base, and both versions then count in full until the commit.
+On a busy machine, the test's sorted sets can still fail with a closed connection: it reads two large replies in turn, and a node at its limit disconnects a slow reader.
+
+**Tests.** That test, and `ForkMemoryTest`.
+
+**Cost.** Near the limit, such a removal can get `OOM` instead.
