@@ -29,9 +29,12 @@ void CompressionBatch::compress_values(DictionaryTrainer& trainer, bool may_trai
     const std::string_view name = locate_key(candidate).name;
     const std::string_view serialized =
         std::string_view(input_).substr(candidate.value_offset, candidate.value_bytes);
-    const auto encoder = may_train
-                             ? trainer.sample_and_select_encoder(name, candidate.type, serialized)
-                             : trainer.select_encoder(name, candidate.type);
+    const auto encoder =
+        candidate.expired_dictionary_id != 0
+            ? trainer.sample_and_select_successor(candidate.expired_dictionary_id, serialized)
+        : may_train ? trainer.sample_and_select_encoder(name, candidate.type, serialized)
+                    : trainer.select_encoder(name, candidate.type);
+    if (!encoder) continue;
     candidate.dictionary = encoder->get_dictionary();
     candidate.block_offset = blocks_.size();
     compress_value(candidate.type, serialized, candidate.memory_bytes, *encoder, blocks_);

@@ -31,13 +31,14 @@ class CompressionBatch {
     std::size_t memory_bytes = 0;
     // A value that is compressed again has the checksum of its old block.
     std::optional<std::uint64_t> old_block_checksum = {};
+    std::uint64_t expired_dictionary_id = 0;
 
     // The batch sets these.
     std::size_t name_offset = 0;
     std::size_t value_offset = 0;
     std::size_t value_bytes = 0;
     std::size_t block_offset = 0;
-    std::size_t block_bytes = 0;
+    std::size_t block_bytes = 0;  // It stays 0 if the value was only a sample.
     DictionaryPointer dictionary = {};
   };
 

@@ -41,6 +41,7 @@ class Dictionary {
 
   std::uint64_t get_id() const { return id_; }
   Index get_index() const { return index_; }
+  std::uint64_t get_reference_count() const { return reference_count_; }
   bool is_defined() const { return decoder_tables_ != nullptr; }
   // These three require is_defined().
   // Returns the Unix time of the oldest sample. It is arbitrary in a dictionary of release 0.3.

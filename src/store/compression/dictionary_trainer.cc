@@ -35,6 +35,10 @@ constexpr std::size_t kMaxDictionaryCount = 2048;
 constexpr std::int64_t kLifetimeSeconds = std::chrono::days(7) / 1s;
 // An expired dictionary stays in use for this long, while its successor collects samples.
 constexpr std::int64_t kRetrainingSeconds = std::chrono::hours(1) / 1s;
+// A replacement ends after kRetrainingSeconds too. If keys remain, it is repeated after this time.
+constexpr std::int64_t kReplacementIntervalSeconds = std::chrono::days(1) / 1s;
+// Each replacement takes about 1 MiB outside the memory budget.
+constexpr std::size_t kMaxReplacementCount = 4;
 
 }  // namespace
 
@@ -43,6 +47,13 @@ void DictionaryTrainer::set_time(UnixMilliseconds now_ms) {
   if (now_s_ == now_s) return;
   const std::lock_guard lock(mutex_);
   now_s_ = now_s;
+  std::erase_if(replacements_, [&](const auto& entry) {
+    return entry.second.expired->get_reference_count() == 1 ||
+           std::abs(now_s - replacement_start_times_s_[entry.first]) > kRetrainingSeconds;
+  });
+  std::erase_if(replacement_start_times_s_, [&](const auto& entry) {
+    return std::abs(now_s - entry.second) > kReplacementIntervalSeconds;
+  });
   for (auto& [id, group] : groups_) {
     if (std::abs(now_s - group.samples.first_time_s) > kLifetimeSeconds / 2) group.samples = {};
     if (!is_expired(group.encoder->get_dictionary().get())) {
@@ -54,6 +65,42 @@ void DictionaryTrainer::set_time(UnixMilliseconds now_ms) {
       group.encoder = std::make_shared<FrameEncoder>(nullptr);
     }
   }
+}
+
+bool DictionaryTrainer::try_replace_dictionary(Dictionary* dictionary) {
+  if (!is_expired(dictionary)) return false;
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t id = dictionary->get_id();
+  if (replacements_.size() < kMaxReplacementCount &&
+      replacement_start_times_s_.emplace(id, now_s_).second)
+    replacements_[id] = {dictionary};
+  return replacements_.contains(id);
+}
+
+DictionaryTrainer::EncoderPointer DictionaryTrainer::sample_and_select_successor(
+    std::uint64_t expired_id, std::string_view serialized) {
+  std::unique_lock lock(mutex_);
+  auto found = replacements_.find(expired_id);
+  if (found == replacements_.end()) return nullptr;
+  Replacement& replacement = found->second;
+  if (!replacement.is_sampling) return replacement.successor;
+  const std::string_view sample = serialized.substr(0, kMaxBytesPerSample);
+  replacement.samples.first_time_s = replacement_start_times_s_[expired_id];
+  replacement.samples.bytes.append(sample);
+  replacement.samples.sizes.push_back(sample.size());
+  if (replacement.samples.bytes.size() < kSampleBytes.get() &&
+      replacement.samples.sizes.size() < replacement.expired->get_reference_count()) {
+    return nullptr;
+  }
+
+  replacement.is_sampling = false;
+  const Samples samples = std::move(replacement.samples);
+  lock.unlock();
+  EncoderPointer successor = train_encoder(samples, std::make_shared<FrameEncoder>(nullptr));
+  lock.lock();
+  found = replacements_.find(expired_id);
+  if (found != replacements_.end()) found->second.successor = successor;
+  return successor;
 }
 
 bool DictionaryTrainer::is_expired(const Dictionary* dictionary) const {

@@ -24,8 +24,10 @@ class DictionaryTrainer {
   // A dictionary holds fragments of values that may have been deleted, so it has a lifetime. This
   // begins to replace those that have passed it. Without a call, nothing expires.
   void set_time(UnixMilliseconds now_ms);
-  // `dictionary` may be null.
-  bool is_expired(const Dictionary* dictionary) const;
+  // Returns whether `dictionary`, which may be null, has expired and is being replaced now.
+  bool try_replace_dictionary(Dictionary* dictionary);
+  // Returns null while the successor is being trained, on the values of the expired dictionary.
+  EncoderPointer sample_and_select_successor(std::uint64_t expired_id, std::string_view serialized);
 
   // This rises whenever a pattern gets its first dictionary.
   std::size_t get_trained_group_count() const { return trained_group_count_; }
@@ -47,6 +49,14 @@ class DictionaryTrainer {
     std::int64_t expiry_time_s = 0;  // This is when `encoder` was found expired, or 0.
   };
 
+  struct Replacement {
+    DictionaryPointer expired;
+    Samples samples = {};
+    bool is_sampling = true;
+    EncoderPointer successor = {};
+  };
+
+  bool is_expired(const Dictionary* dictionary) const;
   // This requires `mutex_`. A group is never removed.
   Group& find_group(GroupId id);
   // Returns `current` unless the new dictionary is clearly better.
@@ -56,6 +66,9 @@ class DictionaryTrainer {
   std::atomic<std::int64_t> now_s_ = 0;
   std::mutex mutex_;
   std::map<GroupId, Group> groups_;
+  // The keys of these two are the IDs of expired dictionaries.
+  std::map<std::uint64_t, Replacement> replacements_;
+  std::map<std::uint64_t, std::int64_t> replacement_start_times_s_;
   std::map<GroupId, std::size_t> key_counts_without_group_;
 };
 

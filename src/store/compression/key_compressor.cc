@@ -243,13 +243,15 @@ void KeyCompressor::offer_entry(TableId table, Entry& entry, const Policy& polic
 
 void KeyCompressor::offer_compressed_entry(TableId table, const Entry& entry,
                                            CompressionBatch& batch) {
-  if (!context_->trainer.is_expired(CompressedPayload::parse(entry).dictionary)) return;
+  Dictionary* const dictionary = CompressedPayload::parse(entry).dictionary;
+  if (dictionary == nullptr || !context_->trainer.try_replace_dictionary(dictionary)) return;
   batch.add_candidate(
       {.table = table,
        .type = entry.get_type(),
        .hash = locate_key(table, entry.get_name()).hash,
        .memory_bytes = BlockHeader::from_entry(entry).uncompressed_bytes,
-       .old_block_checksum = compute_checksum(CompressedValue::from_entry(entry).block)},
+       .old_block_checksum = compute_checksum(CompressedValue::from_entry(entry).block),
+       .expired_dictionary_id = dictionary->get_id()},
       entry);
 }
 
@@ -311,10 +313,19 @@ void KeyCompressor::install_result(const CompressionBatch& batch,
     return;
   if (entry->is_compressed()) {
     const std::string_view old_block = CompressedValue::from_entry(*entry).block;
-    if (compute_checksum(old_block) == candidate.old_block_checksum) {
-      replace_entry(location, entry, batch.get_result(candidate));
-    }
-    return;
+    if (candidate.block_bytes == 0 || compute_checksum(old_block) != candidate.old_block_checksum)
+      return;
+    const auto growth_bytes = static_cast<std::int64_t>(candidate.block_bytes - old_block.size());
+    const std::size_t max_growth_bytes =
+        policy.is_memory_short
+            ? 0
+            : std::max<std::size_t>(kMiB,
+                                    state_.allocator.get_compression_totals().memory_bytes / 16);
+    if (growth_bytes > 0 &&
+        std::cmp_greater(replacement_growth_bytes_ + growth_bytes, max_growth_bytes))
+      return;
+    replacement_growth_bytes_ += growth_bytes;
+    return replace_entry(location, entry, batch.get_result(candidate));
   }
   if (entry->get_age() != Entry::kMaxAge) return;
   // A later pass may have copied a changed value. The digests miss some permutations of a list.

@@ -75,6 +75,7 @@ class KeyCompressor {
   bool was_memory_short_ = false;
   bool retries_rejected_values_ = false;
 
+  std::int64_t replacement_growth_bytes_ = 0;  // Replacing dictionaries has added this much in all.
   BatchPointer open_batch_;
   MonotonicTime next_partial_batch_time_;
   std::deque<BatchPointer> submitted_batches_;

@@ -379,16 +379,48 @@ TEST_F(CompressionTest, ExpiredDictionaryIsReplacedWithoutLosingAWriteOrTheGain)
   context_->trainer.set_time(20'008 * kDayMs);
   advance_time(1min);
   EXPECT_NE(get_dictionary()->get_id(), old_id);
+  context_->trainer.set_time(20'009 * kDayMs);
   EXPECT_EQ(Dictionary::get_count(), 1);
   EXPECT_LT(database_->get_statistics().compressed_bytes / kKeyCount, 300);
 
   context_->trainer.set_time(20'016 * kDayMs);
+  // The writes must overtake results of the successor, not samples.
+  for (int step = 0; step < 10'000 && Dictionary::get_count() == 1; ++step) advance_time(50ms);
   advance_time(1min, /*runs_tasks=*/false);
   ASSERT_FALSE(tasks_.empty());
   write_records();
   database_->get_compressor().compress_all_keys();
   advance_time(1min);
   check_records();
+}
+
+TEST_F(CompressionTest, EachDictionaryOfAPatternGetsItsOwnSuccessor) {
+  constexpr std::int64_t kDayMs = 86'400'000;
+  constexpr std::size_t kSchemaCount = 6;
+  for (std::size_t schema = 0; schema < kSchemaCount; ++schema) {
+    CompressionContext earlier_context;
+    earlier_context.trainer.set_time(20'000 * kDayMs);
+    database_->get_compressor().set_context(earlier_context);
+    for (int round = 0; round < 2; ++round) {
+      for (std::size_t index = 0; index < kKeyCount; ++index) {
+        write_string(make_name((schema * kKeyCount) + index),
+                     make_random_bytes((12 * schema) + (index % 12), 3000));
+      }
+      database_->get_compressor().compress_all_keys();
+    }
+    database_->get_compressor().set_context(*context_);
+  }
+  const std::size_t old_bytes = database_->get_statistics().compressed_bytes;
+  for (std::int64_t minute = 0; minute < 3; ++minute) {
+    context_->trainer.set_time((20'008 * kDayMs) + (minute * 60'000));
+    advance_time(1min);
+  }
+  EXPECT_LT(database_->get_statistics().compressed_bytes, old_bytes + kMiB);
+  for (std::size_t index = 0; index < kSchemaCount * kKeyCount; ++index) {
+    const Entry* entry = database_->get_state().keyspace.find(locate_key(make_name(index)));
+    const Dictionary* dictionary = CompressedPayload::parse(*entry).dictionary;
+    ASSERT_TRUE(dictionary != nullptr && dictionary->get_sample_time_s() >= 20'008 * kDayMs / 1000);
+  }
 }
 
 TEST_F(CompressionTest, SnapshotLoadsWithoutExpandingAndBeforeItsDictionary) {
