@@ -298,18 +298,23 @@ def test_sort_space_and_results_of_a_block_are_reserved(start_cluster):
     [("COPY",), ("EVAL", "return redis.call('COPY', KEYS[1], KEYS[2])", 2)],
     ids=["command", "script"],
 )
-def test_concurrent_copies_reserve_their_eventual_cost_on_every_node(start_cluster, prefix):
+@pytest.mark.parametrize("field_count", [26_000, 28_000])
+def test_concurrent_copies_reserve_their_eventual_cost_on_every_node(
+    start_cluster, prefix, field_count
+):
     cluster = start_cluster(shard_count=3, settings=SETTINGS)
     primaries = connect_to_primaries(cluster, 3)
-    # Six of these hashes exceed the limit beside even an empty process, and four leave it 80 MiB.
+    # Six of the larger hashes exceed the limit beside even an empty process, and four leave it
+    # 80 MiB. Six of the smaller ones can just fit.
     for connection, tag in primaries:
-        fill_hash(connection, tag, 28_000)
+        fill_hash(connection, tag, field_count)
     cluster.wait_until_replicated()
     with record_write_failures(cluster.connect_to_primary(), primaries[0][1] + "probe") as failures:
         replies = execute_concurrently(
             [(connection, (*prefix, tag, tag + "copy")) for connection, tag in primaries]
         )
-        assert {"OOM" if is_out_of_memory(reply) else reply for reply in replies} == {1, "OOM"}
+        outcomes = {"OOM" if is_out_of_memory(reply) else reply for reply in replies}
+        assert outcomes == {1, "OOM"} or (outcomes, field_count) == ({1}, 26_000)
         connection, tag = primaries[replies.index(1)]
         assert connection.execute("HDEL", tag + "copy", 0) == 1
         time.sleep(0.5)
