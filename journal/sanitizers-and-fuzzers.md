@@ -50,6 +50,8 @@ None of them produced a report, and their limits are unchanged.
 | Crashes at each step of a large command | It failed at that load, where a restarted replica needed a minute to catch up. |
 | Three tests of the memory budget | They failed at that load. The budget relies on resident memory and jemalloc's counters, which a sanitizer build lacks. |
 
+Three of them were tried again at a load of about 90. The crashes of a large command and the migration still failed, after 152 s and 98 s, and the compressed history was stopped after 150 s.
+
 The checker of a slot's keys covers forks and slow replay instead, because its low thresholds send small values along those paths.
 
 ## Fuzzers

@@ -53,7 +53,8 @@ void MemoryMonitor::sample_memory() {
   node_.memory_budget.record_resident_bytes(resident_bytes);
   if (node_.memory_budget.get_used_bytes() >= limit_bytes && reported_bytes_ < limit_bytes)
     reclaim_buffer_pages(node_.memory_budget);
-  const std::uint64_t used_bytes = std::max<std::uint64_t>(node_.memory_budget.get_used_bytes(), 1);
+  const std::uint64_t used_bytes =
+      std::max<std::uint64_t>(discount_residue(node_.memory_budget.get_used_bytes()), 1);
   const std::uint64_t change_bytes =
       std::max(used_bytes, reported_bytes_) - std::min(used_bytes, reported_bytes_);
   if ((used_bytes >= limit_bytes) != (reported_bytes_ >= limit_bytes) ||
@@ -96,6 +97,26 @@ void MemoryMonitor::sample_memory() {
     last_reclaim_time_ = now;
     reclaim_pool_.submit([this] { reclaim_memory(); });
   }
+}
+
+// A large request leaves fragmentation and buffers behind for a moment after its reservation ends.
+// They must not make other clients' writes fail, unless the data grows too.
+std::uint64_t MemoryMonitor::discount_residue(std::uint64_t used_bytes) {
+  constexpr Duration kResidueDuration = 1s;
+  const MemoryBudget& budget = node_.memory_budget;
+  const std::uint64_t limit_bytes = budget.get_limit_bytes();
+  const std::int64_t margin_bytes = budget.get_margin_bytes(MemoryUse::kRead);
+  const MonotonicTime now = MonotonicClock::now();
+  if (std::cmp_greater(budget.get_reserved_bytes() + budget.get_released_bytes(), margin_bytes))
+    residue_end_time_ = now + kResidueDuration;
+  if (used_bytes < limit_bytes) {
+    data_bytes_below_limit_ = node_.data_bytes;
+    return used_bytes;
+  }
+  const bool is_residue = reported_bytes_ < limit_bytes && now < residue_end_time_ &&
+                          std::cmp_less(used_bytes - limit_bytes, margin_bytes) &&
+                          node_.data_bytes <= data_bytes_below_limit_ + (margin_bytes / 4);
+  return is_residue ? limit_bytes - 1 : used_bytes;
 }
 
 bool MemoryMonitor::is_memory_short() const {

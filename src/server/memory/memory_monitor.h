@@ -17,12 +17,15 @@ class MemoryMonitor {
 
  private:
   void sample_memory();
+  std::uint64_t discount_residue(std::uint64_t used_bytes);
   void reclaim_memory();
   bool is_memory_short() const;
   void release_free_pages() const;
 
   NodeContext& node_;
   io::Timer timer_;
+  MonotonicTime residue_end_time_;
+  std::int64_t data_bytes_below_limit_ = 0;  // This is from the last sample below the limit.
   std::uint64_t reported_bytes_ = 0;
   MonotonicTime last_reclaim_time_ = MonotonicClock::now();
   std::atomic<bool> is_reclaiming_ = false;
