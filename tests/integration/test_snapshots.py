@@ -161,6 +161,22 @@ def test_replica_with_another_list_order_is_rebuilt(start_cluster: StartCluster)
     wait_until(lambda: "state digest" in cluster.read_process_logs(1000), "the digests differ")
 
 
+@pytest.mark.xfail(strict=True, reason="both orders have the same pairs of neighbors")
+def test_replica_with_permuted_repeated_elements_is_rebuilt(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, settings=FIXED_PRIMARY_SETTINGS)
+    swap = [("MULTI",), ("LSET", "list", 1, "c"), ("LSET", "list", 3, "b"), ("EXEC",)]
+    with cluster.create_client() as client:
+        client.execute("RPUSH", "list", *"abaca")
+        cluster.run_cluster("snapshot")
+        wait_until(lambda: cluster.get_shard()["trim_lsn"] > 0, "the log is trimmed")
+        restart_with_skipped_records(cluster, cluster.get_shard()["replicas"][0]["node"])
+    with cluster.connect_to_primary() as connection:
+        connection.execute_pipeline(swap)
+    wait_until(
+        lambda: "state digest" in cluster.read_process_logs(1000), "the digests differ", timeout_s=5
+    )
+
+
 @pytest.mark.parametrize("cause", ["full_disks", "lost_log"])
 def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
     start_cluster: StartCluster, cause: str
