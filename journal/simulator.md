@@ -89,3 +89,21 @@ That rule rests on the model and on `AcceptorTest.RefusesProposerThatMissesNewer
 The 100,000 seeds won 717,478 elections, raised an epoch 116,877 times, moved 15,892 members, recovered
 483,313, truncated 42,974 logs and reset 123,774 to a snapshot. The rarest branches were a reconfiguration that found a
 later leader (54), a candidate refused for its membership (122) and a stream that left the buffer (419).
+
+## 20,000 new seeds after the rules for missed time
+
+Each row is a run of `nice scripts/simulate --jobs 8 --test TEST --first-seed FIRST --seed-count COUNT`.
+
+| Test | First | Count |
+|---|---|---|
+| `LogFaults.HistoryIsConsistentAndRecovers` | 100000 | 4000 |
+| `LogFaults.CopiesConvergeAfterForcedRecovery` | 104000 | 2000 |
+| `UnreachableSiteFaults.HistoryIsConsistentAndRecovers` | 106000 | 2000 |
+| `ToleratedFaults.EveryShardCommitsDuringFault` | 108000 | 2000 |
+| `LogFaults.ShardRecoversAfterRestartOnRevertedMachine` | 110000 | 2000 |
+| `LogFaults.RevertedCommitsAreKeptOrQuarantined` | 112000 | 2000 |
+| `LogFaults.QuorumRulesSufficeWithoutCommitEvidence` | 114000 | 2000 |
+| `OfferFaults.ReleasedRecordsCommitAndAreRead` | 116000 | 2000 |
+| `SuspensionFaults.HistoryIsConsistentAndRecovers` | 118000 | 2000 |
+
+At commit 3cb5e7e, seed 104662 found [an outage](excluded-member-blocked-forced-recovery.md). All seeds passed at cb08edc and at a7d823c.

@@ -295,8 +295,9 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
   if (is_leader() && peer.is_verified && members_.has_verified_quorum()) {
     const Environment& environment = context_.get_environment();
-    watch.shard_time =
-        clock_.compute_time(environment.get_time(), environment.get_unix_time()).now_ms;
+    const ShardTime time = clock_.compute_time(environment.get_time(), environment.get_unix_time());
+    // An unknown time may be that of one wrong clock.
+    if (time.is_known) watch.shard_time = time.now_ms;
   }
   return watch;
 }

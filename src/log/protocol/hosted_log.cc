@@ -230,7 +230,7 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   const MonotonicTime now = context_.environment.get_time();
   if (watch.shard_time != 0 && watch.leader_epoch == acceptor_.get_accepted_epoch() &&
-      watcher->watch_time > now - kMaxLeaderWatchInterval) {
+      watcher->watch_time > now - kMaxLeaderWatchInterval && !context_.has_stalled_recently(now)) {
     shard_time_offset_ms_ = watch.shard_time - now.time_since_epoch() / 1ms;
   }
   watcher->watch_time = now;
@@ -378,8 +378,11 @@ LogStatus HostedLog::make_status() {
   LogStatus status = acceptor_.get_status(now);
   status.has_explicit_machine = context_.options.has_explicit_machine;
   status.sequence = context_.make_status_sequence(now);
-  status.shard_time = shard_time_offset_ms_ ? *shard_time_offset_ms_ + now.time_since_epoch() / 1ms
-                                            : context_.environment.get_unix_time();
+  if (shard_time_offset_ms_) {
+    status.shard_time = *shard_time_offset_ms_ + now.time_since_epoch() / 1ms;
+  } else if (status.leader_epoch == 0) {
+    status.shard_time = context_.environment.get_unix_time();
+  }
   for (const Watcher& watcher : watchers_) {
     status.watcher_epoch = std::max(status.watcher_epoch, watcher.leader_epoch);
     // The choice must not depend on the order in which the watchers have connected.

@@ -72,6 +72,7 @@ class LogServiceImplementation final : public LogService {
 
   MonotonicTime poll() override {
     const MonotonicTime now = context_.environment.get_time();
+    context_.record_poll(now);
     if (now >= lease_check_time_) find_changed_leases(now);
     report_space_level();
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "log/protocol/acknowledgement_reporter.h"
 #include "log/protocol/lease_grant.h"
@@ -19,6 +20,20 @@ struct ServiceContext {
   AcknowledgementReporter acknowledgement_reporter;
   LogServiceCounters counters;
   std::uint64_t last_status_sequence = 0;
+  MonotonicTime last_poll_time;
+  MonotonicTime last_stall_end;
+
+  // A leader's renewals cause a poll at least every 50 ms.
+  static constexpr Duration kMaxPollInterval = 500ms;
+
+  void record_poll(MonotonicTime now) {
+    if (now - std::exchange(last_poll_time, now) > kMaxPollInterval) last_stall_end = now;
+  }
+
+  // Returns true if a message that is handled at `now` may have waited for a paused process.
+  bool has_stalled_recently(MonotonicTime now) const {
+    return now - last_poll_time > kMaxPollInterval || now - last_stall_end < kMaxPollInterval;
+  }
 
   // The sequence is based on the clock, so that it keeps rising across a restart within one
   // incarnation.
