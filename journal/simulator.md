@@ -106,4 +106,4 @@ Each row is a run of `nice scripts/simulate --jobs 8 --test TEST --first-seed FI
 | `OfferFaults.ReleasedRecordsCommitAndAreRead` | 116000 | 2000 |
 | `SuspensionFaults.HistoryIsConsistentAndRecovers` | 118000 | 2000 |
 
-At commit 3cb5e7e, seed 104662 found [an outage](excluded-member-blocked-forced-recovery.md). All seeds passed at cb08edc and at a7d823c.
+At commit 3cb5e7e, seed 104662 found [an outage](excluded-member-blocked-forced-recovery.md). All seeds passed at cb08edc, a7d823c and b8d230b.
