@@ -18,11 +18,15 @@ Each round compares the cluster ID that the log nodes report. A node of another 
 end the process. If the system log lacks the cached position, the map is read again, which also covers nodes that report
 no ID. The first catalog is written before any other object, and a location with objects but no catalog is refused.
 
+The script then failed once on a busy machine, with 26 keys of the new cluster. Its log nodes reported their ID 0.6 s after the shard's log
+had appeared, and its system log had already reached the cached position, in the same epoch. While any member reports no ID, each round
+now reads the ID from the system log itself.
+
 ## Tests
 
-The regression tests `running_backup_mixes_two_clusters` and `new_archive_replays_leftover_objects`.
+The regression tests `running_backup_mixes_two_clusters`, `backup_mixes_clusters_without_ids` and `new_archive_replays_leftover_objects`.
 
 ## Cost
 
-One more catalog write for a new archive. The objects of a first backup that release 0.3 left without a catalog must be
+One more catalog write for a new archive, and one more read in each round while a log node runs release 0.3. The objects of a first backup that release 0.3 left without a catalog must be
 removed by hand.

@@ -46,6 +46,30 @@ bool is_log_needed(const ShardArchive& shard, UnixMilliseconds now) {
                                  1ms * (now - *shard.removal_time) < log::kTrimHoldDuration);
 }
 
+Result<control::MapSnapshot> download_map(LogNodes& nodes, const LogExtents& extents) {
+  KEELKV_ASSIGN_OR_RETURN(const auto download,
+                          nodes.open_snapshot(extents.list_nodes(), kSystemShardId,
+                                              extents.get_snapshot_position().lsn));
+  return control::read_map_snapshot(*download);
+}
+
+// Reads the ID from the beginning of the system log.
+Result<std::string> read_cluster_id(LogNodes& nodes, const LogExtents& extents) {
+  if (extents.is_trimmed(1)) {
+    KEELKV_ASSIGN_OR_RETURN(const control::MapSnapshot snapshot, download_map(nodes, extents));
+    return snapshot.map.cluster.id;
+  }
+  control::ClusterMap map;
+  for (CommittedReader reader(nodes, kSystemShardId, extents, {}); !reader.is_at_end();) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string entries, reader.read_entries());
+    for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
+      KEELKV_RETURN_IF_ERROR(apply_system_entry(*entry, map));
+      if (map.is_initialized()) return map.cluster.id;
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "the system log has no committed cluster ID");
+}
+
 }  // namespace
 
 Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions options)
@@ -247,16 +271,20 @@ std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog
 
 Status Archiver::follow_system_log(const LogExtents& extents) {
   // The log is that of a new cluster or of a forced recovery, so the map must identify it again.
-  if (!extents.may_contain(map_position_)) {
+  bool is_other_log = !extents.may_contain(map_position_);
+  // A new cluster's log can have the same positions, and its nodes learn their ID only later.
+  const auto lacks_id = [](const MemberExtent& member) { return member.extent.cluster_id.empty(); };
+  if (!is_other_log && map_.is_initialized() && std::ranges::any_of(extents.members, lacks_id)) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string cluster_id, read_cluster_id(log_nodes_, extents));
+    is_other_log = cluster_id != map_.cluster.id;
+  }
+  if (is_other_log) {
     map_ = {};
     map_position_ = {};
     map_watermark_ = {};
   }
   if (extents.is_trimmed(map_position_.lsn + 1)) {
-    KEELKV_ASSIGN_OR_RETURN(const auto download,
-                            log_nodes_.open_snapshot(extents.list_nodes(), kSystemShardId,
-                                                     extents.get_snapshot_position().lsn));
-    KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot, control::read_map_snapshot(*download));
+    KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot, download_map(log_nodes_, extents));
     map_ = std::move(snapshot.map);
     map_position_ = snapshot.position;
   }
