@@ -17,3 +17,8 @@ The cluster cannot tell those from running ones, and the running ones see the sa
 `documented/removed_nodes_keep_deleted_user` is an expected failure.
 
 **Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/documented/added_node_lets_cut_off_nodes_keep_deleted_user.py` with `changed_address_lets_cut_off_node_keep_deleted_user.py`.
+
+**Review.** An independent model reviewer agrees that the cluster cannot tell destroyed nodes from cut-off ones, but **refutes** that changes would have to block for good.
+`has_outdated_majority` takes a removal as proof that the process has stopped, although the `add-node` that replaces it asks for no such statement.
+The earlier set could stay, and changes get `UNCERTAIN`, until the operator confirms that those nodes have stopped, as `force-recover` requires consent.
+Only a false confirmation would then leave the user valid. That costs one more step after the loss of most data nodes, and has not been tried.

@@ -32,3 +32,11 @@ The script `disk_of_previous_release_replaces_log`. `disk_of_previous_release_jo
 
 At its first start after the upgrade, a log node waits for one other node. After the finalization, a copy of its disk from before the upgrade, and the directory of a node
 that was removed before it, have to be emptied.
+
+## Review
+
+An independent model reviewer **refutes** the argument for members of the system log, which includes the node of the expected failure. The manifest of 0.3.0 has no ID,
+but its system log does, as `ClusterRecord::id` in the map's entries or snapshot. An upgraded node could read that before it serves, and the existing rules for different IDs would apply.
+That has not been tried. For other log nodes, and for those that still run 0.3.0, the reviewer found no complete fix.
+
+The finalization does not end the exposure for a foreign directory that has already joined: `bind_to_cluster` has given it the current ID by then. These findings come from reading the code.

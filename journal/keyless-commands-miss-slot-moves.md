@@ -44,3 +44,9 @@ clients send `SCRIPT LOAD` by themselves and a repeated `FUNCTION LOAD` fails on
 
 `test_older_connection_is_told_once_that_slots_have_moved`, and in `tests/regression/documented`:
 `slow_key_listing_misses_moved_keys`, `slow_flushall_leaves_moved_keys` and `flushall_with_old_topology_leaves_keys`.
+
+## Review
+
+An independent model reviewer could not refute the argument about new connections. The outdated client and a current one send the same request to the same address,
+so any reply that protects the first also reaches the second. Requiring a topology request on each connection would be safe, but refuses stock clients, which fetch it on one.
+The argument assumes that addresses stay stable and that a plain `DBSIZE` must work. It does not cover the [slow client](refusal-for-each-shard.md#what-remains) on an older connection, which the first fix refused.

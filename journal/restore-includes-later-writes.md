@@ -13,3 +13,9 @@
 **Cost.** Such a time needs a decision of the operator.
 
 **Two related limits have no fix.** A time whose only copy of an object is damaged cannot be restored. A log cannot wait without limit for a backup that has stopped, because its disk would fill; any timeout leaves a gap at some point. `backup status` reports both, and `restore` refuses those times.
+
+**Review.** An independent model reviewer could not refute the first limit. Once the log is trimmed, the damaged object's bytes exist nowhere else, so withdrawing the time is the only right answer. A second archive avoids it.
+
+The second argument is **refuted** for the timeout of 60 s. `LogCatalog::should_delay_trim` already ignores every hold when space is low, so the disk does not depend on that timeout.
+A hold could last until then, and a backup that is down for minutes would leave no gap on a disk with room. It would have to belong to the archive instead of the process,
+survive a log node's restart, and be released when the archive is retired. That has not been tried. Only the gap after the disk runs short is unavoidable, given that no write waits for the backup.

@@ -41,3 +41,8 @@ There are two new Protobuf fields, which 0.3 ignores, so its log nodes are not c
 
 A model reviewer showed that clocks which drift over 1 s apart without a leader block an election in the same way (`drifted_member_blocks_election`), as does a stopped clock if the data
 nodes restart too. An allowance for drift was rejected: it grows with the wait, so a resumed member would be accepted after a while, and lose the writes.
+
+## Review
+
+An independent model reviewer could not refute the argument for a revert that no clock shows. Every reachable process and disk is then in a state that a run without the commit
+also produces, and that run must elect a primary with two sites. Only the third member, or a counter outside the machine's image, could separate them. The limit of 1 s is a chosen tolerance, and not part of that proof.

@@ -12,3 +12,7 @@ A fix must confirm each replica read and `PUBLISH` against another machine's clo
 and ends replica reads on a node that reaches no log node. It has not been built.
 
 **Test.** `tests/regression/documented/resumed_node_serves_deleted_user.py`, an expected failure that depends on a race.
+
+**Review.** An independent model reviewer could not refute that no local check suffices: the queued requests can arrive before any message that shows the missed time.
+But the entry names a fix, so this is an open bug with an untried fix. Its cost can be lower than stated: one confirmation covers all requests that were read before it was sent,
+and a log node on another machine of the same site can give it, also while that site is cut off.
