@@ -70,11 +70,15 @@ SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_for
 MEMORY_REPORTS := $(CURDIR)/build/sanitize/reports
 RACE_REPORTS := $(CURDIR)/build/threads/reports
 
+# Some cluster tests need the earlier releases. `build-tests` builds them beside the unit tests,
+# whose last simulations leave most cores idle.
 sanitize: configure
 	scripts/install-test-packages
 	$(CMAKE_CONFIGURE) -B build/sanitize -DKEELKV_SANITIZERS=address,undefined
 	cmake --build build/sanitize -j $(JOBS)
-	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200
+	nice $(MAKE) build-tests & \
+	  ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200; \
+	  status=$$?; wait $$! && exit $$status
 	rm -rf $(MEMORY_REPORTS) && mkdir $(MEMORY_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize ASAN_OPTIONS=log_path=$(MEMORY_REPORTS)/report \
 	  $(SANITIZED_PYTEST) -m "not soak" $(SANITIZED_TESTS) \
@@ -83,6 +87,7 @@ sanitize: configure
 
 sanitize-threads: configure
 	scripts/install-test-packages
+	scripts/build-previous-release
 	$(CMAKE_CONFIGURE) -B build/threads -DKEELKV_SANITIZERS=thread
 	cmake --build build/threads -j $(JOBS) --target keelkv keelkv_instrumented slot_checker io_test
 	build/threads/io_test --gtest_brief=1 --gtest_filter='*ThreadPool*:*ThreadConfiner*'

@@ -4,7 +4,7 @@ Each bug's entry has its own cost, which is mostly availability after several fa
 
 ## Method
 
-Release 0.3.0 (b709372) and cf2383e alternated, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
+Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
 
 ```sh
 export PYTHONPATH=tests:bench
@@ -20,7 +20,7 @@ A cluster without `machine` now [confirms reads with a quorum](suspended-hypervi
 
 Every run is listed, in its order.
 
-| Measure | 0.3.0 | With the fixes |
+| Measure | 0.3.0 | cf2383e |
 |---|---|---|
 | Write p99 (ms) | 25.7, 8.5, 4.4 | 4.3, 4.5, 5.2 |
 | Read p99 (ms) | 25.2, 8.4, 4.1 | 4.0, 4.2, 4.7 |
@@ -35,7 +35,21 @@ Every run is listed, in its order.
 The better tail of the new code is noise: the first run of 0.3.0 had heavy steal, and both versions had a slow run without any.
 The best runs agree within 0.2 ms. Without `machine`, the median read of this pipelined load takes 3.1 ms instead of 2.3 ms.
 
-Two smaller loads on six shards agree. The figures are medians of three runs, with their range.
+The second series includes the later fixes of elections, digests and memory. No run had steal.
+
+| Measure | 0.3.0 | e972a13 |
+|---|---|---|
+| Write p99 (ms) | 4.4, 4.3, 4.2 | 4.2, 4.1, 3.9 |
+| Read p99 (ms) | 4.1, 4.1, 3.9 | 3.9, 3.9, 3.7 |
+| Read p50 (ms) | 2.4, 2.4, 2.2 | 2.3, 2.2, 2.2 |
+| Server cores | 14.5, 14.4, 14.3 | 14.4, 14.3, 14.1 |
+| Quorum reads: read p50 (ms) | 3.2, 3.0, 2.9 | 3.1, 3.0, 2.9 |
+| Quorum reads: read p99 (ms) | 134.2, 4.7, 4.2 | 45.1, 4.4, 4.3 |
+| Write outage after a site goes silent (ms) | 144, 142, 152 | 154, 144, 147 |
+
+In both series, each version's first run with quorum reads had a long tail. Its cause has not been traced.
+
+Two smaller loads on six shards, with cf2383e, agree. The figures are medians of three runs, with their range.
 
 | `keelkv bench --duration 8` | Measure | 0.3.0 | With the fixes |
 |---|---|---|---|

@@ -38,9 +38,10 @@ def check_recreated_cluster(cluster, pauses_backup=False):
             if IS_CONTROL:
                 backups.enter_context(archive.run_backup())
             write_keys(cluster, "new", 100)
-            for index in range(3):  # The new system log reaches the end of the old one.
-                call_checked(Connection(cluster.address), "ACL", "SETUSER", f"user{index}")
-            backup.send_signal(signal.SIGCONT)
+            if pauses_backup:
+                for index in range(3):  # The new system log reaches the end of the old one.
+                    call_checked(Connection(cluster.address), "ACL", "SETUSER", f"user{index}")
+                backup.send_signal(signal.SIGCONT)
             time.sleep(3)
         status = archive.run_status()
         result = archive.restore(target.address, check=False)
