@@ -187,3 +187,16 @@ class Cluster:
 
     def wait_until_healthy(self, timeout_s=60):
         wait_until(lambda: not self.get_status()["problems"], timeout_s, "a healthy cluster")
+
+
+class HealthyCluster(Cluster):
+    """A cluster whose start waits until its status lists no problem."""
+
+    def __enter__(self):
+        super().__enter__()
+        try:
+            self.wait_until_healthy()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self

@@ -11,10 +11,11 @@ import time
 from datetime import datetime, timezone
 from pathlib import Path
 
+from harness.processes import is_process_running
 from regression.scenario import (
     EXECUTABLE,
-    Cluster,
     ErrorReply,
+    HealthyCluster,
     SetupError,
     poll_until,
     run_keelkv,
@@ -54,15 +55,7 @@ def run_pipeline(connection, commands, batch_size=500):
             raise SetupError(f"{len(errors)} pipelined commands failed: {errors[0]}")
 
 
-def is_running(pid):
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        return fields[0] != "Z" or fields[17] != "1"  # The state and the thread count.
-    except OSError:
-        return False
-
-
-class SmallCluster(Cluster):
+class SmallCluster(HealthyCluster):
     def __init__(self, shard_count, *settings, site_delay_ms=1, log_node_count=1, base_port=7000):
         settings = [
             "cluster.pin_threads=false",
@@ -84,15 +77,6 @@ class SmallCluster(Cluster):
         )
         self.configuration_path = Path(self.directory) / "keelkv.toml"
 
-    def __enter__(self):
-        super().__enter__()
-        try:
-            self.wait_until_healthy()
-        except BaseException:
-            self.__exit__()
-            raise
-        return self
-
     def run_cluster(self, verb, *arguments, addresses=SEED_ADDRESSES, **options):
         return run_keelkv("cluster", verb, "--address", ",".join(addresses), *arguments, **options)
 
@@ -108,7 +92,7 @@ class SmallCluster(Cluster):
     def stop_node(self, node_name):
         pid = self.get_pid(node_name)
         os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not is_running(pid), 30, f"the exit of {node_name}")
+        wait_until(lambda: not is_process_running(pid), 30, f"the exit of {node_name}")
 
     def restart_node(self, node_name):
         self.stop_node(node_name)

@@ -11,8 +11,8 @@ import time
 from pathlib import Path
 
 from regression.scenario import (
-    Cluster,
     ErrorReply,
+    HealthyCluster,
     Router,
     SetupError,
     poll_until,
@@ -24,7 +24,7 @@ DATA_NODES = ("data-a1", "data-b1", "data-c1")
 LOG_NODES = ("log-a1", "log-b1", "log-c1")
 
 
-class LogCluster(Cluster):
+class LogCluster(HealthyCluster):
     """A cluster with one data node for each site, and a small journal so that disk images are
     cheap.
     """
@@ -32,15 +32,6 @@ class LogCluster(Cluster):
     def __init__(self, shard_count=1, *options):
         super().__init__(shard_count, "--workers", 1, "--set", "log.journal_size=8MiB", *options)
         self.seeds = ["127.0.0.1:7000", "127.0.0.1:7300", "127.0.0.1:7600"]
-
-    def __enter__(self):
-        super().__enter__()
-        try:
-            self.wait_until_healthy()
-        except BaseException:
-            self.__exit__()
-            raise
-        return self
 
     def get_node(self, name):
         return self.get_nodes(name=name)[0]

@@ -16,6 +16,7 @@ import urllib.request
 from pathlib import Path
 
 from harness.paths import RELEASED_KEELKV
+from harness.processes import is_process_running
 from regression.scenario import (
     EXECUTABLE,
     NO_REPLY,
@@ -35,14 +36,6 @@ os.environ.update(KEELKV_RELAY_THREADS="1", KEELKV_RELAY_SPIN_US="0")
 def get_slot(key):
     tag = re.search(r"\{([^}]*)\}", key)
     return binascii.crc_hqx((tag[1] if tag and tag[1] else key).encode(), 0) % 16384
-
-
-def is_running(pid):
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        return fields[0] != "Z" or fields[17] != "1"  # The state and the thread count.
-    except OSError:
-        return False
 
 
 def is_closed_by_node(idle_connection):
@@ -135,7 +128,7 @@ class Deployment(Cluster):
     def get_pid(self, name):
         with contextlib.suppress(OSError, ValueError, IndexError):
             pid = int((Path(self.directory) / "run" / f"{name}.pid").read_text().split()[0])
-            return pid if is_running(pid) else None
+            return pid if is_process_running(pid) else None
         return None
 
     def start_node(self, name, executable=None):
@@ -144,7 +137,7 @@ class Deployment(Cluster):
     def stop_node(self, name, signal_number=signal.SIGTERM):
         if pid := self.get_pid(name):
             os.kill(pid, signal_number)
-            wait_until(lambda: not is_running(pid), 30, f"the exit of {name}")
+            wait_until(lambda: not is_process_running(pid), 30, f"the exit of {name}")
 
     def restart_node(self, name, executable=None):
         self.stop_node(name)

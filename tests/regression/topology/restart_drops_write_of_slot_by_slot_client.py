@@ -11,7 +11,8 @@ import os
 import signal
 import time
 
-from regression.topology.deployment import Deployment, SlotClient, get_slot, is_running
+from harness.processes import is_process_running
+from regression.topology.deployment import Deployment, SlotClient, get_slot
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
 SLOT_COUNT = 300
@@ -34,7 +35,7 @@ def main():
                 replies[key] = error
             time.sleep(0.01)
         if not IS_CONTROL:
-            wait_until(lambda: not is_running(pid), 30, "the exit of the node")
+            wait_until(lambda: not is_process_running(pid), 30, "the exit of the node")
         client = SlotClient(cluster.list_seed_addresses)
         for key, reply in replies.items():
             if str(reply).startswith("MOVED"):
