@@ -177,11 +177,11 @@ The first four rows are a second reading of earlier edits.
 | node-redis gets `reconnectStrategy: false` | No: it met [a hang of the client](node-redis-discovery-hangs.md) | As strict on counts, weaker on reconnection | The manual changed with it. The runs with documented settings no longer use the client's own reconnection. Those with defaults do, and a strict expected failure shows the hang. |
 | The concurrent `COPY`s run with 26,000 fields again, and with 28,000 | Yes: it required an `OOM` where all three can fit | Stricter | The larger case is unchanged. The smaller one accepts three successes, and keeps the checks of other writes and of peak memory. The server's longer reservation timeouts stay. |
 | `test_estimate_and_patterns_agree_with_the_memory_of_a_cluster` requires 75% to 107% of `used_memory` | It hid [a bug](patterns-omit-key-tables.md) | Stricter than the original 75% to 125% | The comparison with `compressed_bytes` is gone, because the total now includes the key tables. |
-| `test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed` reads the failure from the log, and waits for the job's end | It polled a transient status | As strict on data, **weaker on the status** | Not restored. No test looks for `the last snapshot failed` in `cluster status`. |
+| `test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed` reads the failure from the log, and waits for the job's end | It polled a transient status | As strict on data, **weaker on the status** | Restored by `test_status_reports_the_failure_of_a_due_snapshot`. The status keeps a failure only while a snapshot is due, which is why that of a requested one was transient. |
 | `forced_recovery_hides_shard_on_added_log_nodes` polls for up to 20 s instead of sleeping for 5 s | The commit gives no reason | **Weaker on timing** | The final condition is the same, but keys may read as missing for 15 s longer before the status names the shard. |
 | `slot_repair_deletes_writes_while_target_was_down` repeats its last `force-recover` for up to 60 s | It did not wait for the log nodes that it had just started | As strict on data | Any error is retried. As before, it checks no key if every `SET` was refused. |
-| `running_backup_mixes_two_clusters` moves to a shared setup that adds three users | No | The same assertion, **another workload** | The users make the new system log reach the old one's end. The original case, without them, no longer runs. Not restored. |
-| The backup model's log nodes report a cluster ID | Outdated | As strict for this release | The model no longer has log nodes that report none. |
+| `running_backup_mixes_two_clusters` moves to a shared setup that adds three users | No | The same assertion, **another workload** | The users make the new system log reach the old one's end. Restored: only `backup_mixes_clusters_without_ids` adds them. |
+| The backup model's log nodes report a cluster ID | Outdated | As strict for this release | Restored: `ReportedTimesStayRestorableWithoutClusterIds` runs the same seeds without IDs. |
 | `FailedMoveWithAllRules`, the forced recovery from two sites and the backup model's default restore | No | Stricter | These are the three restorations of the previous table. |
 | Tests of the store, the executor and the simulator compare `get_ordered_digest`, and a simulated copy calls `finish_loading` | They ignored a list's order | Stricter | The new digest is the former one plus a term for the order. |
 | The cutover's warning must name the source and `NOPERM` | No | Stricter | |

@@ -144,6 +144,24 @@ def test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed(
     assert cluster.get_shard()["snapshot_lsn"] == 0
 
 
+def test_status_reports_the_failure_of_a_due_snapshot(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED,
+        environment={"KEELKV_ENABLE": "bug_omit_digest"},
+        settings=FIXED_PRIMARY_SETTINGS | {"snapshots.min_log_size": "64KiB"},
+    )
+    cluster.wait_until_replicated()
+    with cluster.connect_to_primary() as connection:
+        for _ in range(100):
+            connection.execute("SET", "key", "x" * 10_000)
+    wait_until(lambda: cluster.get_shard()["is_taking_snapshot"], "the snapshot starts")
+    cluster.kill_nodes("log-a1", "log-b1")
+    wait_until(
+        lambda: "the last snapshot failed" in str(cluster.get_status()["problems"]),
+        "the status reports the failure",
+    )
+
+
 def restart_with_skipped_records(cluster: LocalCluster, replica: str) -> None:
     cluster.kill_nodes(replica)
     cluster.start_nodes(replica, environment={"KEELKV_ENABLE": "bug_skip_record_on_replica"})

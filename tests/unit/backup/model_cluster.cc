@@ -47,6 +47,7 @@ class ModelCluster::Connection final : public LogNodeConnection {
     for (const auto& [id, log] : cluster_.logs_) {
       if (const auto& member = log.members[node_index_]) extents.push_back(*member);
     }
+    if (!cluster_.reports_cluster_id_) return extents;
     for (log::LogExtent& extent : extents) extent.cluster_id = cluster_.map_.cluster.id;
     return extents;
   }

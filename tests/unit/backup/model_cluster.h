@@ -54,6 +54,8 @@ class ModelCluster final : public LogNodes {
   const std::map<std::string, std::vector<KeyVersion>>& get_history() const { return history_; }
 
   void advance_time(UnixMilliseconds duration_ms) { now_ += duration_ms; }
+  // The log nodes then report no cluster ID, as those of 0.3.0 do.
+  void omit_cluster_id() { reports_cluster_id_ = false; }
   void write_key();
   void replicate_logs();
   // Also trims every log, and deletes those of removed shards, as far as the holds allow.
@@ -108,6 +110,7 @@ class ModelCluster final : public LogNodes {
 
   ModelRandom& random_;
   const bool has_wrong_timestamps_;
+  bool reports_cluster_id_ = true;
   UnixMilliseconds now_ = 1'800'000'000'000;
   std::array<UnixMilliseconds, kNodeCount + 1> clock_offsets_{};
   std::size_t stopped_node_ = kNodeCount;

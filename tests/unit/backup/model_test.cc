@@ -223,12 +223,14 @@ class CheckedBackup {
 // gap.
 class Scenario {
  public:
-  explicit Scenario(std::uint64_t seed)
+  explicit Scenario(std::uint64_t seed, bool reports_cluster_id = true)
       : random_(seed),
         has_wrong_timestamps_(seed % 2 == 0),
         cluster_(random_, has_wrong_timestamps_),
         healthy_(cluster_, random_, has_wrong_timestamps_),
-        faulty_(cluster_, random_, has_wrong_timestamps_) {}
+        faulty_(cluster_, random_, has_wrong_timestamps_) {
+    if (!reports_cluster_id) cluster_.omit_cluster_id();
+  }
 
   std::size_t count_gaps() const { return faulty_.count_gaps(); }
 
@@ -311,7 +313,7 @@ class BackupModelTest : public ::testing::Test {
   void TearDown() override { injection_handler = nullptr; }
 };
 
-TEST_F(BackupModelTest, ReportedTimesStayRestorable) {
+void run_seeds(bool reports_cluster_id) {
   const auto read_variable = [](const char* name, std::uint64_t default_value) -> std::uint64_t {
     const char* text = std::getenv(name);
     return text != nullptr ? std::stoull(text) : default_value;
@@ -320,12 +322,18 @@ TEST_F(BackupModelTest, ReportedTimesStayRestorable) {
   const std::uint64_t seed_count = read_variable("KEELKV_BACKUP_SEED_COUNT", kSeedCount);
   std::size_t gap_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    Scenario scenario(seed);
+    Scenario scenario(seed, reports_cluster_id);
     const Status status = scenario.run_scenario();
     EXPECT_TRUE(status) << "seed " << seed << ": " << status.error().message;
     gap_count += scenario.count_gaps();
   }
   EXPECT_GT(gap_count, 0U);
+}
+
+TEST_F(BackupModelTest, ReportedTimesStayRestorable) { run_seeds(/*reports_cluster_id=*/true); }
+
+TEST_F(BackupModelTest, ReportedTimesStayRestorableWithoutClusterIds) {
+  run_seeds(/*reports_cluster_id=*/false);
 }
 
 TEST(LogExtentsTest, LatestEpochIsAdoptedRatherThanLongestLog) {
