@@ -269,6 +269,15 @@ class Diagnosis {
                         "that data node clears this report");
     }
     const std::vector<log::MemberStatus> members = list_log_members(view_, id);
+    const auto conflicting = std::ranges::find_if(members, &log::MemberStatus::has_conflicting_log);
+    if (conflicting != members.end() && !view_.find_primary(id)) {
+      return add_shard_problem(
+          id,
+          fmt::format("no primary; {} has the log of another forced recovery than another member",
+                      conflicting->node.name),
+          "start every member. If that does not help, stop the log nodes of the earlier recovery, "
+          "restart the data nodes, and see `keelkv cluster force-recover`");
+    }
     if (!view_.find_primary(id)) return explain_missing_primary(id, members);
     for (const log::MemberStatus& member : members) {
       if (is_member_lagging(view_, id, member)) {

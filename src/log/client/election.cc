@@ -77,6 +77,12 @@ std::optional<Predecessor> select_predecessor(const ElectionInput& input, std::s
 
 }  // namespace
 
+std::uint64_t get_recovery_count(Epoch epoch) { return std::uint64_t{epoch} >> kEpochTimeBits; }
+
+std::uint64_t get_epoch_time(Epoch epoch) {
+  return std::uint64_t{epoch} % (std::uint64_t{1} << kEpochTimeBits);
+}
+
 const NodeAddress* find_participant(const Membership& membership, std::size_t index) {
   const Member& member = membership[index % kMemberCount];
   if (index < kMemberCount) return &member.node;
@@ -198,9 +204,16 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   }
 
   Election election;
+  if (input.conflict && input.conflict->outcome == RecoveryConflict::Outcome::kOutvoted) {
+    election.outvoted_branch_ = input.conflict;
+    highest_epoch = std::max(highest_epoch, input.conflict->highest_epoch);
+  } else if (input.conflict &&
+             (!input.is_by_leader || input.conflict->outcome == RecoveryConflict::Outcome::kTie)) {
+    return std::nullopt;
+  }
   Prepare& prepare = election.prepare_;
   prepare.proposer = input.proposer;
-  prepare.exclusion = input.exclusion;
+  if (!election.outvoted_branch_) prepare.exclusion = input.exclusion;
   election.node_name_ = input.node_name;
   election.last_bypass_epoch_ = input.last_bypass_epoch;
   election.is_required_ = input.is_required;
@@ -208,7 +221,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.has_missed_time_ = input.has_missed_time;
   if (!election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
       std::max(find_latest_end(proposed, reports), find_latest_end(proposed, predecessor_reports)) <
-          input.missing_commit) {
+          election.filter_commit(input.missing_commit)) {
     // A forced recovery waits for the leases to expire, so as to use every reachable member.
     if (!input.may_force || has_foreign_lease || !can_force(reports)) return std::nullopt;
     election.is_forced_ = true;
@@ -216,7 +229,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   }
   // This election has to outrank any branch of the log that only a missing member knows.
   if (election.is_forced_ || (highest_epoch > 0 && input.epoch_gap > 0)) {
-    std::uint64_t recovery_count = std::uint64_t{highest_epoch} >> kEpochTimeBits;
+    std::uint64_t recovery_count = get_recovery_count(highest_epoch);
     if (election.is_forced_ && !is_repeated_recovery(proposed, reports) &&
         !reach_injection_point("bug_force_with_small_epoch_gap"))
       ++recovery_count;
@@ -231,10 +244,13 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
       election.is_required_[index] = false;
       continue;
     }
-    if (input.is_required[index] && reports[index] == nullptr) return std::nullopt;
-    election.is_expected_[index] = reports[index] != nullptr;
     Member& member = proposed[index];
-    const Incarnation unknown_incarnation = election.is_forced_ ? 0 : member.incarnation;
+    const bool is_outvoted = election.is_outvoted(member);
+    election.is_required_[index] &= !is_outvoted;
+    if (election.is_required_[index] && reports[index] == nullptr) return std::nullopt;
+    election.is_expected_[index] = reports[index] != nullptr;
+    const Incarnation unknown_incarnation =
+        election.is_forced_ || is_outvoted ? 0 : member.incarnation;
     const Incarnation incarnation =
         reports[index] ? reports[index]->incarnation : unknown_incarnation;
     if (incarnation != member.incarnation) {
@@ -323,9 +339,10 @@ std::optional<Position> Election::find_missing_commit() const {
       reach_injection_point("bug_ignore_commit_evidence")) {
     return std::nullopt;
   }
-  Position commit = own_commit_;
+  Position commit = filter_commit(own_commit_);
   for (const LogStatus* status : get_usable_logs()) {
-    if (status != nullptr && !is_by_leader_) commit = std::max(commit, status->latest_commit);
+    if (status != nullptr && !is_by_leader_)
+      commit = std::max(commit, filter_commit(status->latest_commit));
   }
   return commit > get_adopted_end() ? std::optional(commit) : std::nullopt;
 }
@@ -335,6 +352,12 @@ Membership Election::get_elected_membership() const {
   Membership membership = prepare_.proposed_membership;
   for (std::size_t index = 0; is_forced_ && index < kMemberCount; ++index) {
     if (!promises_[index]) membership[index].discard_epoch = prepare_.epoch;
+  }
+  // This repeats the forced recovery in an epoch that outranks the outvoted branch. It is not in
+  // the Prepare, because only the promises show that the statuses of the majority were current.
+  for (std::size_t index = 0; outvoted_branch_ && index < kMemberCount; ++index) {
+    membership[index].move_epoch = prepare_.epoch;
+    if (is_outvoted(membership[index])) membership[index].discard_epoch = prepare_.epoch;
   }
   return membership;
 }
@@ -383,6 +406,10 @@ bool Election::has_quorum(const Electorate& electorate) const {
   for (std::size_t index = 0; exclusion && index < kMemberCount; ++index) {
     if (exclusion->excludes(index)) counted[index] = nullptr;
   }
+  const LogStatus empty_status;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (is_outvoted(membership[index])) counted[index] = &empty_status;
+  }
   // An unverified member counts like a rebooted one. An excluded one never promises, so its
   // status verifies no other.
   const MemberFlags is_unverified = find_unverified_members(
@@ -397,6 +424,16 @@ bool Election::has_quorum(const Electorate& electorate) const {
   }
   return find_bypass_tie_breaker(membership, reports).value_or(node_name_) == node_name_ ||
          reach_injection_point("bug_bypass_without_tie_breaker");
+}
+
+bool Election::is_outvoted(const Member& member) const {
+  return outvoted_branch_ && outvoted_branch_->node_names.contains(member.node.name);
+}
+
+Position Election::filter_commit(Position commit) const {
+  const bool is_discarded = outvoted_branch_ && outvoted_branch_->is_outvoted_epoch(commit.epoch) &&
+                            !reach_injection_point("bug_require_outvoted_commit");
+  return is_discarded ? Position{} : commit;
 }
 
 bool Election::has_required_promises() const {

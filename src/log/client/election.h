@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -31,6 +32,32 @@ const NodeAddress* find_participant(const Membership& membership, std::size_t in
 struct NodeReport {
   std::string_view node_name;
   const LogStatus* status = nullptr;  // This is null unless the node has the log.
+  // Only find_recovery_conflict() uses these two.
+  std::string_view site = {};
+  bool has_missed_time = false;
+};
+
+// The high bits of an epoch count the forced recoveries. The others are at least the wall clock of
+// the last election that skipped epochs.
+std::uint64_t get_recovery_count(Epoch epoch);
+std::uint64_t get_epoch_time(Epoch epoch);
+
+// Describes the nodes of one site whose epochs outrank a forced recovery that they have missed.
+struct RecoveryConflict {
+  enum class Outcome : std::uint8_t {
+    kTie,          // Only one member follows that recovery.
+    kUnconfirmed,  // Two do, but one of them may have lost a later recovery.
+    kOutvoted,
+  };
+
+  Outcome outcome = Outcome::kTie;
+  std::set<std::string, std::less<>> node_names;
+  Epoch highest_epoch = 0;   // The nodes know no higher one.
+  Epoch majority_epoch = 0;  // The logs of the two members end in this epoch.
+
+  bool is_outvoted_epoch(Epoch epoch) const {
+    return outcome == Outcome::kOutvoted && epoch > majority_epoch && epoch <= highest_epoch;
+  }
 };
 
 // Returns the newest members that `reports` name, or nothing if it is empty. A former member's view
@@ -84,6 +111,8 @@ struct ElectionInput {
   std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
   std::string_view node_name;          // This is the proposer's data node.
   Epoch last_bypass_epoch = 0;  // This is the last one that the proposer has won with is_bypass().
+  // Unless it is a tie, `membership` and `reports` have nothing from its nodes.
+  std::optional<RecoveryConflict> conflict;
 };
 
 class Election {
@@ -131,6 +160,9 @@ class Election {
  private:
   void select_witnesses(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
   bool has_quorum(const Electorate& electorate) const;
+  bool is_outvoted(const Member& member) const;
+  // Returns {0, 0} if `commit` belongs to the outvoted branch, and otherwise `commit`.
+  Position filter_commit(Position commit) const;
   bool is_awaiting_result() const;
   bool has_witness_quorum() const;
   bool has_required_promises() const;
@@ -141,6 +173,7 @@ class Election {
 
   Prepare prepare_;
   bool is_forced_ = false;
+  std::optional<RecoveryConflict> outvoted_branch_;
   std::array<bool, kParticipantCount> is_expected_{};  // It was reachable during plan().
   std::array<bool, kParticipantCount> has_refused_{};
   std::array<std::optional<LogStatus>, kParticipantCount> promises_;

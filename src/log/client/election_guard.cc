@@ -46,10 +46,20 @@ void ElectionGuard::record_missing_commit(Position commit) {
 
 void ElectionGuard::record_discarded_commit(Position commit) {
   // The operator has accepted the loss that a forced recovery causes.
-  if (was_forced_after(*members_.get_membership(), commit.epoch)) return;
+  if (was_forced_after(*members_.get_membership(), commit.epoch) || is_outvoted_commit(commit))
+    return;
   log_warning("shard {}: the log has lost lsn {} of epoch {}, which this copy had applied",
               shard_id_, commit.lsn, commit.epoch);
   loss_.discarded = commit;
+}
+
+bool ElectionGuard::is_outvoted_commit(Position commit) const {
+  const std::optional<RecoveryConflict>& conflict = members_.get_conflict();
+  // A status can be older than the first record of the epoch that its member follows.
+  return conflict && conflict->is_outvoted_epoch(commit.epoch) &&
+         std::ranges::none_of(members_.get_reports(), [commit](const LogStatus* status) {
+           return status != nullptr && status->state.followed_epoch == commit.epoch;
+         });
 }
 
 void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) const {

@@ -28,6 +28,9 @@ class ElectionGuard {
   // The copy has to discard its state, because the log has continued without `commit`.
   void record_discarded_commit(Position commit);
 
+  // Returns true if `commit` belongs to a branch of the log that two members have outvoted.
+  bool is_outvoted_commit(Position commit) const;
+
   // Sets the fields of `input` that restrict an election beyond the quorum rules.
   void restrict_election(ElectionInput& input, MonotonicTime now) const;
   // Returns when the restrictions next change by themselves, or MonotonicTime::max().

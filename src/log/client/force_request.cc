@@ -24,7 +24,7 @@ bool ForceRequest::permits_election(MonotonicTime now) {
   require_connected_nodes();
   const auto has_reported = [this](const std::string& name) {
     const MemberTracker::Peer* peer = members_.find_peer(name);
-    return peer == nullptr || peer->status.has_value();
+    return peer == nullptr || peer->status.has_value() || members_.is_outvoted(name);
   };
   return std::ranges::all_of(required_nodes_, has_reported) ||
          reach_injection_point("bug_force_without_reachable_member");

@@ -181,7 +181,9 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
   if (reconfiguration_) return reconfiguration_->query_witnesses();
   if (!members_.get_membership()) return;
   const Epoch epoch = replicator_->get_epoch();
-  bool needs_reconfiguration = false;
+  const std::optional<RecoveryConflict>& conflict = members_.get_conflict();
+  bool needs_reconfiguration = conflict && conflict->highest_epoch > epoch &&
+                               conflict->outcome == RecoveryConflict::Outcome::kOutvoted;
   for (const Member& member : membership_) {
     const LogStatus* status = members_.find_status(member.node.name);
     if (status == nullptr) continue;

@@ -91,6 +91,8 @@ struct MemberStatus {
   Position end;  // The report is up to a second old. On the leader, it covers only the synced part.
   Lsn snapshot_lsn = 0;      // It is 0 unless a copy may load the member's snapshot.
   bool is_excluded = false;  // Each of the other two members knows that it has every commit.
+  // It follows another forced recovery than another member, and neither is known to be the later.
+  bool has_conflicting_log = false;
 
   bool operator==(const MemberStatus&) const = default;
 };

@@ -8,6 +8,7 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "log/client/exclusion_rules.h"
+#include "log/client/recovery_conflict.h"
 
 namespace keelkv::log {
 namespace {
@@ -60,15 +61,18 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
     }
     peer->withheld_status = status;
     peer->status.reset();
+    peer->conflicting_status.reset();
     has_changed_ = true;
     return;
   }
   if (status.exists && !status.cluster_id.empty()) own_cluster_sites_.insert(peer->node.site);
   peer->withheld_status.reset();
-  const bool is_outdated = peer->status && peer->status->incarnation == status.incarnation &&
-                           peer->status->sequence >= status.sequence;
+  std::optional<LogStatus>& latest =
+      peer->conflicting_status ? peer->conflicting_status : peer->status;
+  const bool is_outdated =
+      latest && latest->incarnation == status.incarnation && latest->sequence >= status.sequence;
   if (is_outdated) return;
-  peer->status = status;
+  latest = status;
   peer->shard_time_offset_ms =
       status.shard_time - context_.get_environment().get_time().time_since_epoch() / 1ms;
   // The status of a reverted node must not replace the evidence against it.
@@ -123,6 +127,7 @@ void MemberTracker::invalidate_status(ConnectionId connection) {
   if (peer == nullptr) return;
   peer->status.reset();
   peer->withheld_status.reset();
+  peer->conflicting_status.reset();
   has_changed_ = true;
   schedule_watch(connection);
 }
@@ -175,6 +180,7 @@ std::map<std::string, std::set<std::string>> MemberTracker::list_withheld_sites(
 
 bool MemberTracker::update() {
   if (!std::exchange(has_changed_, false)) return false;
+  update_conflict();
   update_membership();
   update_peers();
   start_observations();
@@ -201,6 +207,11 @@ MemberReports MemberTracker::get_reports() const {
     reports[index] = find_status((*membership_)[index].node.name);
   }
   return reports;
+}
+
+bool MemberTracker::is_outvoted(std::string_view node_name) const {
+  return conflict_ && conflict_->outcome == RecoveryConflict::Outcome::kOutvoted &&
+         conflict_->node_names.contains(node_name);
 }
 
 MemberReports MemberTracker::get_predecessor_reports(const Membership& membership) const {
@@ -271,6 +282,10 @@ MemberFlags MemberTracker::find_members_with_missed_time() const {
 }
 
 MemberFlags MemberTracker::find_unverified_members(const MemberReports& reports) const {
+  // An outvoted member is reachable, and has no commit that the others could have forgotten.
+  if (std::ranges::any_of(*membership_,
+                          [this](const Member& member) { return is_outvoted(member.node.name); }))
+    return {};
   return log::find_unverified_members(reports, find_unobserved_members(),
                                       find_members_with_missed_time());
 }
@@ -287,6 +302,7 @@ void MemberTracker::add_observations(ElectionInput& input) const {
   }
   if (!is_complete) input.was_unobserved.fill(true);
   input.has_missed_time = find_members_with_missed_time();
+  input.conflict = conflict_;
 }
 
 bool MemberTracker::is_awaiting_verification(ConnectionId connection) const {
@@ -367,6 +383,11 @@ SessionStatus MemberTracker::summarize() const {
     const MemberHealth health = get_member_health(member, status);
     summary.members.push_back(
         {member.node, is_unverified[index] ? std::min(health, MemberHealth::kRecovering) : health});
+    if (is_outvoted(member.node.name)) {
+      summary.members.back().health = MemberHealth::kDamaged;
+    } else if (conflict_) {
+      summary.members.back().has_conflicting_log = conflict_->node_names.contains(member.node.name);
+    }
     if (status == nullptr || has_obsolete_data(member, *status)) continue;
     summary.members.back().end = status->end;
     summary.known_commit_lsn = std::max(summary.known_commit_lsn, status->commit_lsn);
@@ -478,6 +499,29 @@ void MemberTracker::start_observations() {
     peer.is_observed = true;
     peer.unanswered_attempt_count =
         context_.get_environment().count_unanswered_attempts(peer.connection.get_id());
+  }
+}
+
+void MemberTracker::update_conflict() {
+  std::int64_t max_offset_ms = std::numeric_limits<std::int64_t>::min();
+  for (Peer& peer : peers_) {
+    if (peer.conflicting_status) peer.status = std::exchange(peer.conflicting_status, std::nullopt);
+    if (peer.status && peer.status->exists && peer.status->shard_time != 0)
+      max_offset_ms = std::max(max_offset_ms, peer.shard_time_offset_ms);
+  }
+  std::vector<NodeReport> reports;
+  for (const Peer& peer : peers_) {
+    if (!peer.status || !peer.status->exists) continue;
+    const bool has_missed_time = !peer.is_verified && peer.status->shard_time != 0 &&
+                                 max_offset_ms - peer.shard_time_offset_ms > kMaxMissedTime / 1ms;
+    reports.push_back({peer.node.name, &*peer.status, peer.node.site, has_missed_time});
+  }
+  conflict_ = find_recovery_conflict(reports);
+  if (!conflict_ || conflict_->outcome == RecoveryConflict::Outcome::kTie) return;
+  reach_injection_point("log_recovery_conflict_found");
+  for (Peer& peer : peers_) {
+    if (conflict_->node_names.contains(peer.node.name))
+      peer.conflicting_status = std::exchange(peer.status, std::nullopt);
   }
 }
 

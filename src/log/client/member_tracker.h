@@ -21,6 +21,8 @@ class MemberTracker {
     std::optional<LogStatus> status;  // It is empty while the node is unreachable.
     // This replaces `status` if it names a cluster that is not known to be the client's.
     std::optional<LogStatus> withheld_status;
+    // This replaces `status` while two members follow a forced recovery that the node outranks.
+    std::optional<LogStatus> conflicting_status;
     bool is_watch_due = true;
     SyncMark sync_mark;  // This comes from the latest status. It outlasts the connection.
     // The copy has seen the node follow a leader, and has lost no connection to it since, except
@@ -100,6 +102,8 @@ class MemberTracker {
   MemberReports get_reports() const;
   // Returns the Prepare::elected_epoch that belongs to get_membership().
   Epoch get_elected_epoch() const { return elected_epoch_; }
+  const std::optional<RecoveryConflict>& get_conflict() const { return conflict_; }
+  bool is_outvoted(std::string_view node_name) const;
   MemberReports get_predecessor_reports(const Membership& membership) const;
   const Peer* find_peer(std::string_view node_name) const;
   const LogStatus* find_status(std::string_view node_name) const;
@@ -114,7 +118,7 @@ class MemberTracker {
   // leader last sent them its time. Their machines may have resumed from a memory image.
   MemberFlags find_members_with_missed_time() const;
   MemberFlags find_unverified_members(const MemberReports& reports) const;
-  // Sets `was_unobserved` and `has_missed_time` of `input`.
+  // Sets `was_unobserved`, `has_missed_time` and `conflict` of `input`.
   void add_observations(ElectionInput& input) const;
 
   // A leader sends nothing to a member, and counts none of its grants, while this returns true.
@@ -145,6 +149,7 @@ class MemberTracker {
   // Returns the statuses of the members that have answered the last clock check, if a quorum has.
   MemberReports get_checked_reports() const;
   void start_observations();
+  void update_conflict();
   void update_membership();
   void update_peers();
   void summarize_snapshots(SessionStatus& summary) const;
@@ -160,6 +165,7 @@ class MemberTracker {
   std::vector<NodeAddress> confirmed_nodes_;
   std::vector<Peer> peers_;
   std::optional<Membership> membership_;
+  std::optional<RecoveryConflict> conflict_;
   Epoch elected_epoch_ = 0;
   LeaseObserver lease_observer_{context_, shard_id_};
   MonotonicTime next_observation_time_ = MonotonicTime::max();

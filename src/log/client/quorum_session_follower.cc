@@ -28,6 +28,10 @@ MonotonicTime QuorumSession::poll_follower(MonotonicTime now) {
   next_election_check_time_ = MonotonicTime::max();
   if (is_paused_ || is_waiting_for_snapshot_) return next_election_check_time_;
   if (apply_retained_data()) return next_election_check_time_ = now;
+  if (guard_.is_outvoted_commit(applied_)) {
+    require_snapshot(true);
+    return next_election_check_time_;
+  }
 
   // Loading a snapshot is faster than replaying the entries that it covers.
   const bool prefers_snapshot = applied_.lsn == 0 && status_.snapshot.lsn > 0;

@@ -12,8 +12,6 @@ import time
 from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage
 from regression.scenario import IS_CONTROL, SetupError, run_main
 
-KNOWN_ISSUE = "recovery from old disks is overruled"
-IS_RACE_DEPENDENT = True
 NAMES = ("log-b1", "log-c1")
 
 
