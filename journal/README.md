@@ -179,6 +179,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [cutover-repeat.md](cutover-repeat.md): A repeated cutover skipped its checks.
 - [cutover-unlisted-nodes.md](cutover-unlisted-nodes.md): A cutover missed nodes of the source that could accept writes.
 - [data-node-of-earlier-cluster.md](data-node-of-earlier-cluster.md): A data node of an earlier cluster stopped every log node.
+- [dbsize-counts-expired-keys.md](dbsize-counts-expired-keys.md): DBSIZE counted expired keys.
 - [deeply-nested-configuration.md](deeply-nested-configuration.md): A deeply nested TOML key crashed a node.
 - [deleted-journal.md](deleted-journal.md): A log node acknowledged writes into deleted files.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
@@ -208,6 +209,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
+- [fork-omits-watermark.md](fork-omits-watermark.md): A large command expired one of two keys on replicas.
 - [forwarding-between-releases.md](forwarding-between-releases.md): Bug: a gateway and a primary of different releases could not communicate.
 - [freed-pages-refused-writes.md](freed-pages-refused-writes.md): Freed pages made writes fail.
 - [frozen-snapshot-upload.md](frozen-snapshot-upload.md): A frozen upload kept the next snapshot from fitting.
@@ -289,6 +291,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [single-data-site.md](single-data-site.md): `init` crashed with data nodes in one site.
 - [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
+- [staged-value-counts-twice.md](staged-value-counts-twice.md): A large write counted its value twice.
 - [stale-restart-proof.md](stale-restart-proof.md): A log node voted with an earlier directory.
 - [stalled-member-postponed-snapshots.md](stalled-member-postponed-snapshots.md): A stalled log disk postponed snapshots.
 - [stock-client-resends.md](stock-client-resends.md): Stock clients with default settings can apply a write twice (open).

@@ -49,8 +49,8 @@ from the first 1,024 live ones, or as many as it was asked for.
 persistent key, or from a scan of 8,192 keys. If all of those fail, a few keys with later deadlines may lie
 among millions of expired ones, and the request waits for the sweep without occupying the worker.
 
-`DBSIZE` still counts expired keys until they are deleted, as in Valkey. An exact count would need the
-deadline counts above for the whole keyspace, updated by every session refresh.
+`DBSIZE` still counted expired keys until they were deleted, as in Valkey. An exact count seemed to need the
+deadline counts above for the whole keyspace, updated by every session refresh. This was [fixed later](dbsize-counts-expired-keys.md).
 
 ## Result
 

@@ -10,7 +10,7 @@
 
 My first guesses, freed data pages and a replica's replay, were wrong: the trace showed no free pages, and both excesses on the primary.
 
-**What remains.** A fork that adds a layer to a value has another base, and both versions then count in full until the commit.
+**What remains.** Further values that counted twice were [fixed later](staged-value-counts-twice.md).
 On a busy machine, the test's sorted sets can still fail with a closed connection: it reads two large replies in turn, and a node at its limit disconnects a slow reader.
 
 **Tests.** That test, and `ForkMemoryTest`.

@@ -90,7 +90,7 @@ such a deletion did not raise the watermark. The script then saw the deletion, b
 | The replica samples the clocks again after each record | Not built. Under constant writes, its reads would never execute. |
 | A record that depends on a passed deadline raises the watermark | Chosen. It adds one effect to at most one record per millisecond, and needs no new format. It also covers `PEXPIREAT` with a past time. |
 
-One case remains. A fork cannot write the watermark, so a large command that itself sets or restores a deadline that has just passed does not raise it. No seed has shown that case.
+A fork cannot write the watermark, so a large command that itself set a deadline that had just passed did not raise it. No seed showed that case, which was [fixed later](fork-omits-watermark.md).
 
 **A block never completed** (`SlotFaults.Keys*`, seeds 8210030 and 8245008). It alternated writes and `COPY` of one key. Each `COPY` added a layer,
 which the undo of the attempt on the worker left in the value. The fork waited for their merge, and the next attempt added them again, until the request timed out.

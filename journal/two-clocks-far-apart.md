@@ -23,3 +23,10 @@ any difference would stop all such requests under ordinary skew whenever a site 
 ## Cost
 
 In that state no write with a lifetime succeeds. Below it, a lifetime can still be up to 1 s too long.
+
+## Why the last second remains
+
+Take clocks A and B, with B ahead by `d`. The nodes see the same readings whether A or B is right. `SET k v PX n` must store one absolute deadline, which
+`PEXPIRETIME` shows and a successor inherits. Below `B + n`, the key expires early if B turns out to be right. Above `A + n`, it expires late if A does.
+So a write that is accepted is wrong by up to `d` in one of the two cases, and late expiry is the one that loses no data. Only refusing it is always right, and real clocks always differ.
+The expected failure `documented/small_clock_offset_extends_lifetimes` shows it.

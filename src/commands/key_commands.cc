@@ -7,6 +7,7 @@
 #include "commands/families.h"
 #include "commands/help.h"
 #include "commands/key_access.h"
+#include "commands/key_count.h"
 #include "commands/scan.h"
 #include "commands/shard_counters.h"
 #include "store/compression/memory_report.h"
@@ -193,8 +194,7 @@ void execute_randomkey(CommandContext& context) {
 
 void execute_dbsize(CommandContext& context) {
   begin_keyspace_read(context);
-  store::KeyspaceReader(context.transaction).wait_for_logged_expiry();
-  context.reply.write_integer(store::KeyspaceReader(context.transaction).count_keys());
+  context.reply.write_integer(count_live_keys(context, std::nullopt));
 }
 
 // An attempt that has to wait is undone, and repeated later.

@@ -110,6 +110,7 @@ ForkOutcome GroupWriter::commit_group() {
   store::Transaction& transaction = context_.begin_internal_transaction();
   group_->get_changes()->install(transaction);
   execution_.request->extend_commit(transaction);
+  execution_.fork.log_passed_deadlines(transaction);
   const store::TransactionResult result = transaction.finish();
   KEELKV_CHECK(result.wait_reason == store::WaitReason::kNone);
   std::string record;

@@ -76,11 +76,12 @@ void Allocator::adopt_all(Allocator& other) {
   compression_totals_.uncompressed_bytes += totals.uncompressed_bytes;
 }
 
-void Allocator::discount_common_base(const Value& old_version, const Value& new_version) {
+bool Allocator::discount_common_base(const Value& old_version, const Value& new_version) {
   const std::size_t common_bytes = old_version.get_common_bytes(new_version);
-  if (common_bytes == 0) return;
+  if (common_bytes == 0) return false;
   common_bases_.push_back({&old_version, &new_version, common_bytes});
   discounted_bytes_ += common_bytes;
+  return true;
 }
 
 void Allocator::count_freed_value(const PendingValue& freed) {

@@ -116,8 +116,9 @@ class Allocator {
   std::size_t get_pending_count() const { return values_.size() + tables_.size(); }
   void run_step();
 
-  // Counts the common base of a key's two versions once, until either is freed.
-  void discount_common_base(const Value& old_version, const Value& new_version);
+  // Counts the common base of a value's two versions once, until either is freed. Returns false if
+  // they have none.
+  bool discount_common_base(const Value& old_version, const Value& new_version);
 
   std::size_t get_memory_bytes() const {
     return memory_bytes_ - std::min(discounted_bytes_, memory_bytes_);

@@ -111,6 +111,9 @@ struct DatabaseState {
 
   // This caches the metadata key kExpiryWatermarkName.
   UnixMilliseconds expiry_watermark = 0;
+  // The sweep does not pause while a key may have an earlier deadline, because a count waits for
+  // it.
+  UnixMilliseconds awaited_sweep_ms = 0;
   MigratingSlots migrating_slots;
   ProvisionalDeadlines provisional_deadlines;
   // The background deletion has yet to finish these hashes.

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "store/database_state.h"
 #include "store/effect_applier.h"
+#include "store/key_expirer.h"
 #include "store/snapshot/value_capture.h"
 #include "store/value_stream.h"
 
@@ -193,6 +194,15 @@ Transaction& Fork::begin_transaction() { return implementation_->begin_transacti
 
 bool Fork::finish_transaction() { return implementation_->finish_transaction(); }
 
+void Fork::log_passed_deadlines(Transaction& commit) const {
+  const Transaction& finished = implementation_->get_database().transaction_;
+  const UnixMilliseconds watermark = commit.state_.expiry_watermark;
+  if (finished.has_observed_passed_deadline() && finished.latest_passed_deadline_ >= watermark &&
+      finished.time_.passed_before_ms > watermark) {
+    KeyExpirer(commit).set_expiry_watermark(finished.time_.passed_before_ms);
+  }
+}
+
 std::optional<Fragment> Fork::take_fragment() { return implementation_->take_fragment(); }
 
 std::size_t Fork::get_streamed_count() const {
@@ -215,7 +225,14 @@ std::size_t Fork::get_built_bytes() const { return implementation_->get_built_by
 StagedChanges::StagedChanges(Database& origin, Fork& fork) : origin_(origin) {
   DatabaseState& state = origin.get_state();
   const Keyspace& fork_keyspace = fork.implementation_->get_database().get_state().keyspace;
-  for (KeyName& key : fork.list_changed_keys()) {
+  std::vector<KeyName> keys = fork.list_changed_keys();
+  // The commit frees these. After a RENAME, a value continues that of another key.
+  std::vector<const Value*> old_values;
+  for (const KeyName& key : keys) {
+    const Entry* const entry = state.keyspace.find(key.locate());
+    if (entry != nullptr && !entry->is_inline()) old_values.push_back(entry->get_value());
+  }
+  for (KeyName& key : keys) {
     Entry* entry = fork_keyspace.find(key.locate());
     if (entry != nullptr && entry->is_inline()) {
       entry = state.allocator.share_entry(key.name, *entry, entry->get_deadline());
@@ -223,9 +240,10 @@ StagedChanges::StagedChanges(Database& origin, Fork& fork) : origin_(origin) {
       Value& value = state.allocator.adopt(entry->get_value()->take_contents());
       entry = state.allocator.create_entry(key.name, value, entry->get_deadline());
       state.layer_merger.add_value(value);
-      const Entry* const old_entry = state.keyspace.find(key.locate());
-      if (old_entry != nullptr && !old_entry->is_inline())
-        state.allocator.discount_common_base(*old_entry->get_value(), value);
+      const auto old_value = std::ranges::find_if(old_values, [&](const Value* candidate) {
+        return state.allocator.discount_common_base(*candidate, value);
+      });
+      if (old_value != old_values.end()) old_values.erase(old_value);
     }
     changes_.push_back({std::move(key), entry});
   }

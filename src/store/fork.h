@@ -42,6 +42,9 @@ class Fork {
   Transaction& begin_transaction();
   // Returns false if the transaction was undone because it has to wait.
   bool finish_transaction();
+  // A fork cannot write the expiry watermark. This makes `commit`, a transaction of the origin,
+  // raise it above the deadlines that the finished transaction has treated as passed.
+  void log_passed_deadlines(Transaction& commit) const;
   // Returns the next part of the finished transaction's effects, or nothing after the last. Another
   // thread may take the first get_streamed_count() parts while the transaction is still running.
   std::optional<Fragment> take_fragment();

@@ -236,7 +236,8 @@ bool KeyExpirer::expire_keys(bool is_log_full) {
   if (passed_before_ms > state_.expiry_watermark && (may_have_backlog || has_deleted))
     set_expiry_watermark(passed_before_ms);
   if (is_log_full) return has_more && has_deleted;
-  return has_more || has_skipped_deletion || !unfinished_names.empty();
+  return has_more || has_skipped_deletion || !unfinished_names.empty() ||
+         keyspace.may_have_expired_keys(std::min(state_.awaited_sweep_ms, passed_before_ms));
 }
 
 }  // namespace keelkv::store

@@ -101,6 +101,27 @@ KeyTable::SweepResult KeyTable::sweep(std::uint64_t position, UnixMilliseconds n
   return result;
 }
 
+KeyTable::SweepResult KeyTable::list_due_entries(std::uint64_t position, UnixMilliseconds now_ms,
+                                                 std::vector<Entry*>& entries) {
+  entries.clear();
+  const SweepResult result = sweep(position, now_ms, entries);
+  UnixMilliseconds& earliest_deadline = cells_.get_segment_data(position).earliest_deadline;
+  for (const Entry* entry : entries)
+    earliest_deadline = std::min(earliest_deadline, get_earliest_deadline(*entry));
+  return result;
+}
+
+std::size_t KeyTable::count_due_cells(UnixMilliseconds now_ms) const {
+  std::size_t cell_count = 0;
+  std::uint64_t position = 0;
+  do {
+    if (cells_.get_segment_data(position).earliest_deadline < now_ms)
+      cell_count += cells_.get_segment_cells(position).size();
+    position = cells_.get_segment_end(position);
+  } while (position != 0);
+  return cell_count;
+}
+
 void KeyTable::release_segment(std::vector<Entry*>& entries) {
   cells_.release_segment([&](const Cell* begin, const Cell* end) {
     for (const Cell cell : std::span(begin, end)) {

@@ -86,6 +86,13 @@ class KeyTable {
   // Appends the entries of the segment at `position` that have a deadline before `now_ms`. The
   // caller must erase or replace each, because the segment forgets their deadlines.
   SweepResult sweep(std::uint64_t position, UnixMilliseconds now_ms, std::vector<Entry*>& entries);
+  // Works like sweep(), but replaces the contents of `entries`, and the caller need not change
+  // them.
+  SweepResult list_due_entries(std::uint64_t position, UnixMilliseconds now_ms,
+                               std::vector<Entry*>& entries);
+
+  // Returns the number of cells in the segments for which sweep() would examine entries.
+  std::size_t count_due_cells(UnixMilliseconds now_ms) const;
 
   // Relocates the cells of the segments that begin in the range of one scan().
   void relocate_cells(std::uint64_t first_position, std::optional<std::uint64_t> end_position,

@@ -102,6 +102,10 @@ class Keyspace {
   // Continues a cyclic search for entries with a deadline before `now_ms`, for a bounded time.
   // Returns whether another call is worthwhile.
   bool sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired);
+  KeyTable::SweepResult list_due_entries(TableId table, std::uint64_t position,
+                                         UnixMilliseconds now_ms, std::vector<Entry*>& entries) {
+    return get_table(table).keys.list_due_entries(position, now_ms, entries);
+  }
   bool may_have_expired_keys(UnixMilliseconds now_ms) const { return earliest_deadline_ < now_ms; }
   // Returns an upper bound of the deadlines of the clients' keys.
   UnixMilliseconds get_latest_deadline() const { return latest_deadline_; }

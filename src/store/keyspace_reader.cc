@@ -11,6 +11,10 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::size_t kMaxReservedScanCount = 1024;
+// A count examines the keys of this many cells in about 5 ms. With more, it would pause the shard.
+constexpr std::size_t kMaxExaminedCellCount = 256 * 1024;
+// A sweep that takes longer is held up by writes. The count then examines the remaining keys.
+constexpr std::int64_t kMaxSweepWaitMs = 4000;
 
 // A scan cursor is a slot and the leading bits of a position in its table.
 constexpr int kCursorPositionBits = kScanCursorBits - std::countr_zero(kSlotCount);
@@ -73,6 +77,64 @@ std::uint64_t KeyspaceReader::count_keys_in_slot(Slot slot) {
   transaction_.depend_on_all_writes();
   const Table* table = state_.keyspace.find_table(slot);
   return table == nullptr || !state_.keyspace.get_served_slots()[slot] ? 0 : table->keys.get_size();
+}
+
+std::uint64_t KeyspaceReader::count_live_keys(std::optional<Slot> slot, bool may_await_sweep,
+                                              absl::FunctionRef<void(std::size_t)> record_work) {
+  wait_for_logged_expiry();
+  std::uint64_t key_count = slot ? count_keys_in_slot(*slot) : count_keys();
+  Keyspace& keyspace = state_.keyspace;
+  if (transaction_.must_wait() || !keyspace.may_have_expired_keys(time_.future_from_ms))
+    return key_count;
+
+  std::vector<TableId> due_tables;
+  std::size_t due_cell_count = 0;
+  const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
+  for (std::size_t id = slot.value_or(0); (id = keyspace.find_served_slot(id, end_slot)) < end_slot;
+       ++id) {
+    const Table& table = *keyspace.find_table(id);
+    if (table.deadline_count + table.field_deadline_count == 0) continue;
+    const std::size_t cell_count = table.keys.count_due_cells(time_.future_from_ms);
+    if (cell_count > 0) due_tables.push_back(static_cast<TableId>(id));
+    due_cell_count += cell_count;
+  }
+  if (may_await_sweep && due_cell_count > kMaxExaminedCellCount) wait_for_sweep();
+
+  UnixMilliseconds latest_hidden_deadline = kNoDeadline;
+  std::vector<Entry*> entries;
+  for (const TableId id : due_tables) {
+    for (std::optional<std::uint64_t> position = 0; position && !transaction_.must_wait();) {
+      const auto result = keyspace.list_due_entries(id, *position, time_.future_from_ms, entries);
+      position = result.next_position;
+      for (const Entry* entry : entries) {
+        const UnixMilliseconds deadline = get_final_deadline(*entry);
+        if (deadline < time_.passed_before_ms) {
+          --key_count;
+          latest_hidden_deadline = std::max(latest_hidden_deadline, deadline);
+        } else if (deadline < time_.future_from_ms) {
+          transaction_.wait_reason_ = WaitReason::kTime;
+        }
+      }
+      record_work(result.examined_count);
+    }
+  }
+  if (latest_hidden_deadline != kNoDeadline) {
+    KeyExpirer(transaction_).rely_on_watermark(latest_hidden_deadline >= state_.expiry_watermark);
+  }
+  return key_count;
+}
+
+// Makes a primary's transaction wait until the keys that had expired at its arrival are deleted.
+void KeyspaceReader::wait_for_sweep() {
+  if (transaction_.is_read_only()) return;
+  const UnixMilliseconds arrival_ms = transaction_.arrival_ms_;
+  if (time_.passed_before_ms < arrival_ms) {
+    transaction_.wait_reason_ = WaitReason::kTime;
+  } else if (state_.keyspace.may_have_expired_keys(arrival_ms) &&
+             time_.passed_before_ms - arrival_ms < kMaxSweepWaitMs) {
+    state_.awaited_sweep_ms = std::max(state_.awaited_sweep_ms, arrival_ms);
+    transaction_.wait_reason_ = WaitReason::kDeletion;
+  }
 }
 
 std::size_t KeyspaceReader::count_metadata_keys() const {

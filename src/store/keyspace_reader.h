@@ -19,13 +19,16 @@ class KeyspaceReader {
  public:
   explicit KeyspaceReader(Transaction& transaction) : transaction_(transaction) {}
 
+  // Both include expired keys that have not been deleted yet.
   std::uint64_t count_keys();
   std::uint64_t count_keys_in_slot(Slot slot);
+  // Returns the number of keys that have not expired, in `slot` or else in all served slots. It
+  // passes the number of keys that each step has examined to `record_work`, which may throw. If
+  // `may_await_sweep`, a primary's transaction waits for the sweep instead of examining many.
+  std::uint64_t count_live_keys(std::optional<Slot> slot, bool may_await_sweep,
+                                absl::FunctionRef<void(std::size_t)> record_work);
   // The result is for limits and estimates, so the transaction gains no dependency.
   std::size_t count_metadata_keys() const;
-  // Makes a replica's transaction wait if a key has expired about which the log says nothing yet,
-  // so that its counts are not further behind than the primary's.
-  void wait_for_logged_expiry();
 
   // Appends about `count` keys, from `cursor` (0 at first), and returns the next cursor (0 at the
   // end). Returns each key that exists throughout a scan exactly once. With `slot`, scans only that
@@ -45,6 +48,10 @@ class KeyspaceReader {
   void report_key_tables(MemoryReport& report) const;
 
  private:
+  // Makes a replica's transaction wait if a key has expired about which the log says nothing yet,
+  // so that its counts are not further behind than the primary's.
+  void wait_for_logged_expiry();
+  void wait_for_sweep();
   void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);
   void find_keys_among_expired(std::vector<ScannedKey>& keys);
 

@@ -10,6 +10,7 @@ void TransactionClock::reset_time(const DatabaseState& state, bool is_replica,
   const UnixMilliseconds watermark = state.expiry_watermark;
   now_ms_ = std::max(now_ms, watermark);
   time_ = bounds != nullptr ? *bounds : TimeBounds{now_ms, now_ms};
+  arrival_ms_ = time_.future_from_ms;
   // Only the log tells a replica that the primary has not extended a deadline.
   time_.passed_before_ms = is_replica ? watermark : std::max(time_.passed_before_ms, watermark);
   time_.future_from_ms = std::max(time_.future_from_ms, time_.passed_before_ms);

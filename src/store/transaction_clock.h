@@ -42,6 +42,8 @@ class TransactionClock {
 
   UnixMilliseconds now_ms_ = 0;
   TimeBounds time_;
+  // This upper bound of the request's arrival time stays the same in its later attempts.
+  UnixMilliseconds arrival_ms_ = 0;
   // This is the latest deadline that the transaction has treated as passed, or 0.
   UnixMilliseconds latest_passed_deadline_ = 0;
   mutable WaitReason wait_reason_ = WaitReason::kNone;

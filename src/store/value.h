@@ -112,7 +112,7 @@ class Value : public DataAllocated {
   // Returns 0 if share() is cheap. Otherwise the value has too many layers to get another one, and
   // this returns the size of the changes in its top layer.
   std::size_t get_excess_change_bytes() const;
-  // Returns the memory of the base that both values count, or 0 if they share none.
+  // Returns the memory of the base or buffer that both values count, or 0 if they share none.
   std::size_t get_common_bytes(const Value& other) const;
   // Returns false if a write of this string up to `end_offset` has to copy it first.
   bool can_write_in_place(std::size_t end_offset) const {

@@ -42,6 +42,21 @@ void visit_layers(Variant& variant, Function function) {
       variant);
 }
 
+// Returns the highest base below the layers of both containers, or null.
+template <typename Container>
+const Container* find_common_base(const Container& first, const Container& second) {
+  const auto find_base = [](const Container& container) -> const Container* {
+    auto* const layers = Sharing<Container>::find_layers(container);
+    return layers == nullptr ? nullptr : &*layers->get_base();
+  };
+  for (const Container* base = find_base(first); base != nullptr; base = find_base(*base)) {
+    for (const Container* other = find_base(second); other != nullptr; other = find_base(*other)) {
+      if (other == base) return base;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::unique_ptr<Value> Value::share(SharingPurpose purpose) {
@@ -82,13 +97,13 @@ std::size_t Value::get_excess_change_bytes() const {
 }
 
 std::size_t Value::get_common_bytes(const Value& other) const {
+  if (get_type() != other.get_type()) return 0;
+  if (get_type() == ValueType::kString)
+    return &get_buffer() == &other.get_buffer() ? get_size_class(get_buffer().capacity()) : 0;
   std::size_t common_bytes = 0;
-  visit_layers(container_, [&]<typename Container>(const Container&, auto& layers) {
-    const auto* container = other.get_if<Container>();
-    auto* other_layers =
-        container == nullptr ? nullptr : Sharing<Container>::find_layers(*container);
-    if (other_layers != nullptr && other_layers->get_base() == layers.get_base())
-      common_bytes = layers.get_base()->get_memory_bytes();
+  visit_layers(container_, [&]<typename Container>(const Container& container, auto&) {
+    if (const auto* base = find_common_base(container, *other.get_if<Container>()))
+      common_bytes = base->get_memory_bytes();
   });
   return common_bytes;
 }

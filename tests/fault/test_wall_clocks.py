@@ -280,6 +280,7 @@ def test_expiry_resumes_after_all_clocks_were_ahead(cluster):
         for clock in clocks:
             clock.shift_by(HOUR_S)
         wait_until(lambda: primary.execute("DBSIZE") == 0, "the session expires")
+        wait_until(lambda: "db0:keys=1" not in primary.execute("INFO", "keyspace"), "it is deleted")
         for clock in clocks:
             clock.reset()
         wait_until(lambda: int(primary.execute("TIME")[0]) <= time.time(), "the time returns")

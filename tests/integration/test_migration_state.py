@@ -261,6 +261,7 @@ def test_copy_of_a_lost_source_is_usable(cluster, standalone, start_migration, h
         assert primary.execute("PEXPIRETIME", "session") == DEADLINE_MS
         assert primary.execute("FCALL", "answer", 0) == 42
         wait_until(lambda: primary.execute("DBSIZE") == 1, "the short key expires")
+        wait_until(lambda: "db0:keys=1," in primary.execute("INFO", "keyspace"), "it is deleted")
 
 
 def test_first_snapshot_is_loaded_as_it_arrives_and_replaced_if_it_breaks_off(

@@ -1,3 +1,4 @@
+#include "commands/key_count.h"
 #include "server/commands/session_commands.h"
 #include "server/topology_view.h"
 #include "store/keyspace_reader.h"
@@ -76,11 +77,7 @@ bool is_slot_served(const CommandContext& context, Slot slot) {
 
 void execute_countkeysinslot(CommandContext& context) {
   const Slot slot = parse_slot(context.arguments[2]);
-  store::KeyspaceReader(context.transaction).wait_for_logged_expiry();
-  context.reply.write_integer(
-      is_slot_served(context, slot)
-          ? store::KeyspaceReader(context.transaction).count_keys_in_slot(slot)
-          : 0);
+  context.reply.write_integer(is_slot_served(context, slot) ? count_live_keys(context, slot) : 0);
 }
 
 void execute_getkeysinslot(CommandContext& context) {

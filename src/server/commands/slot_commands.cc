@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/slot_tags.h"
+#include "commands/key_count.h"
 #include "commands/scan.h"
 #include "server/commands/session_commands.h"
 #include "store/keyspace_reader.h"
@@ -127,10 +128,8 @@ void execute_slot_stats(CommandContext& context) {
 
   const SlotSet served_slots = get_served_slots(context);
   std::vector<std::pair<Slot, std::int64_t>> counts;
-  for (Slot slot = range.first; slot <= range.last; ++slot) {
-    if (served_slots[slot])
-      counts.emplace_back(slot,
-                          store::KeyspaceReader(context.transaction).count_keys_in_slot(slot));
+  for (Slot slot = range.first; slot <= range.last && !context.transaction.must_wait(); ++slot) {
+    if (served_slots[slot]) counts.emplace_back(slot, count_live_keys(context, slot));
   }
   if (is_descending) {
     std::ranges::stable_sort(counts, {}, [&](const auto& count) {

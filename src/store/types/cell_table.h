@@ -125,6 +125,9 @@ class CellTable {
   SegmentData& get_segment_data(std::uint64_t hash) {
     return directory_[get_first_index(hash)].data;
   }
+  const SegmentData& get_segment_data(std::uint64_t hash) const {
+    return directory_[get_first_index(hash)].data;
+  }
 
   // These are two stages of a batched lookup. The second reads what the first has loaded.
   void prefetch_segment(std::uint64_t hash) const { prefetch_line(&get_segment(hash)); }

@@ -193,3 +193,20 @@ class RunningBackup:
             text,
             check=False,
         )
+
+
+def leave_two_machines(cluster):
+    """Makes each site one machine, and kills one site. Returns the primary, the other running site
+    and the killed site.
+    """
+    cluster.run_local("kill", "a", "b", "c")
+    for node_name in [f"{role}-{site}1" for role in ("log", "data") for site in "abc"]:
+        cluster.replace_in_configuration(
+            f'machine = "{node_name}"', f'machine = "host-{get_site(node_name)}"'
+        )
+    cluster.run_local("start", "a", "b", "c")
+    cluster.wait_until_healthy()
+    primary = cluster.get_primary()
+    other_site, killed_site = [site for site in "abc" if site != get_site(primary["node"])]
+    cluster.run_local("kill", killed_site)
+    return primary, other_site, killed_site

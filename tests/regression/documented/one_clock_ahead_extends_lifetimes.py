@@ -8,22 +8,18 @@
 
 import time
 
-from regression.documented.cluster_helpers import Clocks, SmallCluster, call_checked, get_site
+from regression.documented.cluster_helpers import (
+    Clocks,
+    SmallCluster,
+    call_checked,
+    leave_two_machines,
+)
 from regression.scenario import IS_CONTROL, Connection, Router, run_main
 
 
 def main():
     with Clocks() as clocks, SmallCluster(1, "log.lease_duration=1s") as cluster:
-        cluster.run_local("kill", "a", "b", "c")
-        for node_name in [f"{role}-{site}1" for role in ("log", "data") for site in "abc"]:
-            cluster.replace_in_configuration(
-                f'machine = "{node_name}"', f'machine = "host-{get_site(node_name)}"'
-            )
-        cluster.run_local("start", "a", "b", "c")
-        cluster.wait_until_healthy()
-        primary = cluster.get_primary()
-        fast_site, dark_site = [site for site in "abc" if site != get_site(primary["node"])]
-        cluster.run_local("kill", dark_site)
+        primary, fast_site, dark_site = leave_two_machines(cluster)
         clocks.set_wall_offset(0 if IS_CONTROL else 3600, f"log-{fast_site}1", f"data-{fast_site}1")
         time.sleep(4)
         reply = Connection(primary["address"]).call("SET", "lock", 1, "EX", 2)

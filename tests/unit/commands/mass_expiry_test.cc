@@ -76,7 +76,7 @@ TEST_F(MassExpiryTest, HashWithoutLiveFieldsIsDeletedAsAWhole) {
 }
 
 TEST_F(MassExpiryTest, KeylessCommandsSeeOnlyLiveKeys) {
-  for (const char* command : {"RANDOMKEY", "KEYS *", "SCAN 0 COUNT 1000000"}) {
+  for (const char* command : {"DBSIZE", "RANDOMKEY", "KEYS *", "SCAN 0 COUNT 1000000"}) {
     execute("FLUSHALL");
     execute("SET kept 1");
     const std::string expected_reply = execute(command);

@@ -90,6 +90,41 @@ class ExpiryTest : public testing::Test {
   UnixMilliseconds now_ms_ = 1000;
 };
 
+TEST_F(ExpiryTest, CountWaitsForTheSweepInsteadOfExaminingManyKeys) {
+  constexpr std::size_t kKeyCount = 300'000;
+  constexpr std::size_t kKeysPerExpiredKey = 100;
+  execute([](Transaction& transaction) {
+    for (std::size_t index = 0; index < kKeyCount; ++index) {
+      const std::string name = fmt::format("{{tag}}{}", index);
+      Key key = transaction.open(name);
+      transaction.set_string(key, "1", index % kKeysPerExpiredKey == 0 ? kDeadline : 1'000'000);
+    }
+  });
+  commit();
+  // Returns nothing if the transaction has to wait.
+  const auto count_live_keys = [&](bool may_await_sweep) {
+    const TimeBounds bounds{.passed_before_ms = now_ms_, .future_from_ms = kDeadline + 1};
+    std::uint64_t key_count = 0;
+    const auto count_keys = [&](Transaction& transaction) {
+      key_count = KeyspaceReader(transaction)
+                      .count_live_keys(std::nullopt, may_await_sweep, [](std::size_t) {});
+    };
+    const bool must_wait = execute(count_keys, &bounds).wait_reason == WaitReason::kDeletion;
+    return must_wait ? std::nullopt : std::optional(key_count);
+  };
+  constexpr std::size_t kLiveCount = kKeyCount - (kKeyCount / kKeysPerExpiredKey);
+  now_ms_ = kDeadline + 1;
+  EXPECT_EQ(count_live_keys(/*may_await_sweep=*/false), kLiveCount);
+  EXPECT_EQ(count_live_keys(/*may_await_sweep=*/true), std::nullopt);
+  now_ms_ += 5000;
+  EXPECT_EQ(count_live_keys(/*may_await_sweep=*/true), kLiveCount);
+
+  // So few expired keys would otherwise make the sweep pause after its first step.
+  for (bool has_more = true; has_more; commit())
+    execute([&](Transaction& transaction) { has_more = KeyExpirer(transaction).expire_keys(); });
+  EXPECT_EQ(primary_.get_state().keyspace.get_counts().key_count, kLiveCount);
+}
+
 TEST_F(ExpiryTest, ExpiryIsNoRequestedWrite) {
   execute([](Transaction& transaction) {
     Key hash = transaction.open("hash");

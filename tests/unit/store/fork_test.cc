@@ -163,6 +163,40 @@ TEST(ForkMemoryTest, TwoVersionsOfAKeyCountTheirCommonBaseOnce) {
   EXPECT_NEAR(database.get_memory_bytes(), old_bytes, 64 * kKiB);
 }
 
+TEST(ForkMemoryTest, VersionWithAnAddedLayerCountsTheCommonBaseOnce) {
+  Database database;
+  Transaction& transaction = database.begin({.lsn = 1});
+  push_elements(transaction, 1'000'000);
+  std::ignore = transaction.finish();
+  database.mark_committed(1);
+  const std::size_t old_bytes = database.get_memory_bytes();
+  const KeyName key_name = make_key_name("list");
+  Fork fork(database, {&key_name, 1});
+  Transaction& forked = fork.begin_transaction();
+  push_elements(forked, 300'000);
+  Key source = forked.open("list");
+  Key copy = forked.open("{list}copy");
+  forked.copy_key(source, copy);
+  forked.delete_key(copy);
+  ASSERT_TRUE(fork.finish_transaction());
+  const StagedChanges changes(database, fork);
+  EXPECT_LT(database.get_memory_bytes(), old_bytes * 3 / 2);
+}
+
+TEST(ForkExpiryTest, CommitRaisesTheWatermarkAboveADeadlineThatTheForkFoundPassed) {
+  Database database;
+  std::ignore = database.begin({.now_ms = 2000, .lsn = 1}).finish();
+  for (const UnixMilliseconds deadline : {3000, 1000}) {
+    Fork fork(database, {});
+    const bool has_passed = fork.begin_transaction().has_reached(deadline);
+    ASSERT_TRUE(fork.finish_transaction());
+    Transaction& commit = database.begin({.now_ms = 2000, .lsn = 1});
+    fork.log_passed_deadlines(commit);
+    EXPECT_EQ(commit.finish().effects.empty(), !has_passed);
+    EXPECT_EQ(database.get_expiry_watermark(), has_passed ? 2000 : 0);
+  }
+}
+
 TEST(ForkMemoryTest, GrowthOfTheUndoLogIsAnnounced) {
   struct AllocationRecorder final : WorkMonitor {
     void check_work(std::size_t byte_count) override {
