@@ -192,6 +192,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
 - [example-player-names.md](example-player-names.md): A player name without a hash tag stopped the example's pending work.
+- [example-publishes-old-rating.md](example-publishes-old-rating.md): The example backend published an old rating.
 - [example-season-end.md](example-season-end.md): The example's season end restored old ratings and reversed ties.
 - [excluded-member-blocked-forced-recovery.md](excluded-member-blocked-forced-recovery.md): An election that could not win blocked the forced recovery.
 - [expiry-of-client-authority.md](expiry-of-client-authority.md): Bug: the expiry of the clients' authority was not reported.

@@ -29,7 +29,7 @@ ENDED_SEASONS_KEY = f"{{{LEADERBOARD_KEY}}}ended_seasons"
 LEADERBOARD_KEYS = [
     LEADERBOARD_KEY,
     ENDED_SEASONS_KEY,
-    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved")),
+    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved", "versions")),
 ]
 # One script halves this many ratings.
 PAGE_ROW_COUNT = 500
@@ -46,7 +46,8 @@ if redis.call('SET', KEYS[1], ARGV[2], 'NX') then redis.call('SADD', KEYS[2], AR
 return redis.call('GET', KEYS[1])
 """
 
-# KEYS: inventory, receipt. ARGV: receipt TTL, "refuse" or "clamp", then pairs of field and change.
+# KEYS: inventory, receipt, and a hash with the version and time of the last rating change.
+# ARGV: receipt TTL, "refuse" or "clamp", the time or "", then pairs of field and change.
 # If a quantity would leave its range, "refuse" changes nothing, and "clamp" stops at the limit. A
 # repeat gets the same answer. A script that fails keeps its earlier writes, so this one computes
 # every quantity before its first write.
@@ -55,7 +56,7 @@ local receipt = redis.call('GET', KEYS[2])
 if receipt then return receipt end
 receipt = 'applied'
 local quantities = {{}}
-for index = 3, #ARGV, 2 do
+for index = 4, #ARGV, 2 do
   local field = ARGV[index]
   local sum = (redis.call('HGET', KEYS[1], field) or 0) + ARGV[index + 1]
   local limit = field == 'rating' and {MAX_RATING} or {MAX_QUANTITY}
@@ -64,6 +65,11 @@ for index = 3, #ARGV, 2 do
 end
 redis.call('SET', KEYS[2], receipt, 'EX', ARGV[1])
 if receipt == 'applied' then
+  local rating = quantities.rating
+  if rating and rating ~= tonumber(redis.call('HGET', KEYS[1], 'rating')) then
+    redis.call('HINCRBY', KEYS[3], 'version', 1)
+    redis.call('HSET', KEYS[3], 'time', ARGV[3])
+  end
   for field, quantity in pairs(quantities) do
     redis.call('HSET', KEYS[1], field, string.format('%d', quantity))
   end
@@ -71,28 +77,39 @@ end
 return receipt
 """
 
-# KEYS: inventory, the player's count of seasons carried over. ARGV: season index, reduction.
+# KEYS: inventory, last rating change. Returns the rating, its version, and its time or "".
+READ_RATING_SCRIPT = """
+local version, time = unpack(redis.call('HMGET', KEYS[2], 'version', 'time'))
+return {redis.call('HGET', KEYS[1], 'rating') or 0, version or 0, time or ''}
+"""
+
+# KEYS: inventory, the player's count of seasons carried over, last rating change.
+# ARGV: season index, reduction.
 CARRY_RATING_SCRIPT = """
 if (redis.call('GET', KEYS[2]) or '0') ~= ARGV[1] then return end
 local rating = redis.call('HGET', KEYS[1], 'rating')
 if rating then redis.call('HSET', KEYS[1], 'rating', math.max(0, rating - ARGV[2])) end
 redis.call('INCR', KEYS[2])
+redis.call('HINCRBY', KEYS[3], 'version', 1)
 """
 
 # The following scripts take LEADERBOARD_KEYS first.
 LEADERBOARD_PROLOGUE = f"""
-local live, ended_seasons, ending_season, frozen, halved = unpack(KEYS)
+local live, ended_seasons, ending_season, frozen, halved, versions = unpack(KEYS)
 local function get_rating(score) return math.floor((score or 0) / {TIME_RANGE}) end
 local function make_score(rating, score)
   return string.format('%d', rating * {TIME_RANGE} + score % {TIME_RANGE})
 end
 """
 
-# ARGV: player, score, count of the seasons that the rating has been carried over. Returns 0 if
-# another season has ended since. While a season ends, the next leaderboard gets the change too.
+# ARGV: player, score, count of the seasons that the rating has been carried over, its version.
+# Returns 0 if another season has ended since. A delayed backend's older version changes nothing.
+# While a season ends, the next leaderboard gets the change too.
 PUBLISH_RATING_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
 local player, score = ARGV[1], ARGV[2]
 if redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
+if tonumber(redis.call('HGET', versions, player) or 0) > tonumber(ARGV[4]) then return 1 end
+redis.call('HSET', versions, player, ARGV[4])
 local old_score = redis.call('ZSCORE', live, player)
 if old_score and get_rating(old_score) == get_rating(score) then return 1 end
 redis.call('ZADD', live, score, player)
@@ -125,7 +142,7 @@ return #rows > 0
 # A further key gets the final standings. ARGV: season. A repeat changes nothing.
 SWITCH_LEADERBOARD_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
 if redis.call('GET', ending_season) ~= ARGV[1] then return end
-if redis.call('EXISTS', frozen) == 1 then redis.call('RENAME', frozen, KEYS[6]) end
+if redis.call('EXISTS', frozen) == 1 then redis.call('RENAME', frozen, KEYS[#KEYS]) end
 if redis.call('EXISTS', halved) == 1 then redis.call('RENAME', halved, live) end
 redis.call('RPUSH', ended_seasons, ARGV[1])
 redis.call('DEL', ending_season)
@@ -220,20 +237,29 @@ class GameBackend:
         """Applies `changes` once per `receipt_id`. Returns False if the player has too little."""
         return self._run_inventory_script(player, receipt_id, "refuse", changes) == "applied"
 
-    def reward_player(self, player: str, receipt_id: str, changes: dict[str, int]) -> None:
+    def reward_player(
+        self, player: str, receipt_id: str, changes: dict[str, int], time_unix_s: int | None = None
+    ) -> None:
         """Applies `changes` once per `receipt_id`. A loss stops at zero, so this cannot fail."""
-        self._run_inventory_script(player, receipt_id, "clamp", changes)
+        self._run_inventory_script(player, receipt_id, "clamp", changes, time_unix_s)
 
     def _run_inventory_script(
-        self, player: str, receipt_id: str, mode: str, changes: dict[str, int]
+        self,
+        player: str,
+        receipt_id: str,
+        mode: str,
+        changes: dict[str, int],
+        time_unix_s: int | None = None,
     ) -> str:
         check_changes(changes)
         keys = [
             get_player_key("inventory", player),
             f"{get_player_key('receipt', player)}:{receipt_id}",
+            get_player_key("rating_change", player),
         ]
-        arguments = [RECEIPT_TTL_S, mode, *(part for pair in changes.items() for part in pair)]
-        return str(self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 2, *keys, *arguments))
+        arguments = [RECEIPT_TTL_S, mode, "" if time_unix_s is None else time_unix_s]
+        arguments += [part for pair in changes.items() for part in pair]
+        return str(self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 3, *keys, *arguments))
 
     # Work that spans players. It is checked before it is committed, because it must then finish.
 
@@ -292,7 +318,7 @@ class GameBackend:
     def _apply_match(self, work_id: str, match: Match) -> None:
         for player, reward in match.rewards.items():
             self._apply_ended_seasons(player)
-            self.reward_player(player, work_id, reward)
+            self.reward_player(player, work_id, reward, match.end_unix_s)
             self._publish_rating(player, match.end_unix_s)
 
     def _apply_trade(self, work_id: str, trade: Trade) -> bool:
@@ -308,17 +334,18 @@ class GameBackend:
 
     # The leaderboard.
 
-    def _publish_rating(self, player: str, time_unix_s: int) -> None:
-        """Copies the rating to the leaderboard, again if it has changed meanwhile."""
-        published_rating = None
+    def _publish_rating(self, player: str, default_time_unix_s: int) -> None:
+        """Copies the rating to the leaderboard, again if a season has ended meanwhile."""
+        keys = [get_player_key(kind, player) for kind in ("inventory", "rating_change")]
         while True:
             season_count = self._apply_ended_seasons(player)
-            rating = self.get_inventory(player).get("rating", 0)
-            if rating == published_rating:
+            rating, version, stored_time = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
+            time_unix_s = int(stored_time or default_time_unix_s)
+            score = int(rating) * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
+            if self._run_leaderboard_script(
+                PUBLISH_RATING_SCRIPT, player, score, season_count, version
+            ):
                 return
-            score = rating * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
-            if self._run_leaderboard_script(PUBLISH_RATING_SCRIPT, player, score, season_count):
-                published_rating = rating
 
     def _run_leaderboard_script(self, script: str, *arguments: object) -> Any:
         return self._cluster.eval(script, len(LEADERBOARD_KEYS), *LEADERBOARD_KEYS, *arguments)
@@ -360,13 +387,13 @@ class GameBackend:
 
     def _apply_ended_seasons(self, player: str) -> int:
         """Reduces the inventory's rating once for each ended season. Returns their count."""
-        keys = [get_player_key("inventory", player), get_player_key("seasons", player)]
+        keys = [get_player_key(kind, player) for kind in ("inventory", "seasons", "rating_change")]
         first_index = int(self._cluster.get(keys[1]) or 0)
         seasons = self._cluster.lrange(ENDED_SEASONS_KEY, first_index, -1)
         for index, season in enumerate(seasons, first_index):
             score = self._cluster.zscore(get_season_key(season, "final"), player)
             final_rating = int(score or 0) // TIME_RANGE
             self._cluster.eval(
-                CARRY_RATING_SCRIPT, 2, *keys, index, final_rating - final_rating // 2
+                CARRY_RATING_SCRIPT, 3, *keys, index, final_rating - final_rating // 2
             )
         return first_index + len(seasons)

@@ -189,3 +189,22 @@ def test_seasons_without_a_login_keep_ratings_and_ties(client, example):
         backend.carry_rating_over(player, 2, 1_900_000_000)
         assert backend.get_inventory(player) == {"rating": 255}
     assert backend.get_standings(0, 10) == expected
+
+
+def test_repeated_old_match_publishes_the_time_of_the_current_rating(client, example):
+    backend = example.GameBackend(client)
+    old_match = example.Match(10, {"ada": {"rating": 100}})
+    backend.settle_match("old", old_match)
+    backend.settle_match("earlier", example.Match(20, {"bob": {"rating": 200}}))
+    for step in itertools.count(1):
+        with pytest.raises(BackendCrash):
+            example.GameBackend(CrashingCluster(client, step)).settle_match(
+                "later", example.Match(30, {"ada": {"rating": 100}})
+            )
+        if backend.get_inventory("ada")["rating"] == 200:
+            break
+    backend.settle_match("old", old_match)
+    backend.resume_pending_work()
+    assert backend.get_standings(0, 2) == [
+        example.Standing(name, 200, 1) for name in ("bob", "ada")
+    ]

@@ -1,0 +1,14 @@
+# The example backend published an old rating
+
+Found by an independent model tester of clients.
+
+**Symptom.** A backend that was delayed in `resume_pending_work` set a player's leaderboard rating back from 1000 to 100. A season that ended then
+kept 100 for good, and carried over 950 instead of 500. A repeated old match could also publish the current rating with its own time, which changed the order of ties.
+
+**Cause.** `_publish_rating` reads a rating in one slot and writes it to another. It read the rating again afterwards and corrected a stale write, but a season's end or a crash could come first.
+
+**Fix.** Each change of a rating increments a version in the player's slot, and stores the match's time there. The leaderboard's script ignores a version below the last one that it has seen.
+
+**Tests.** `clients/example_resumed_match_publishes_old_rating` and `test_repeated_old_match_publishes_the_time_of_the_current_rating`. Both fail without the fix.
+
+**Cost.** One small hash for each ranked player, and one hash field in the leaderboard's slot. A publication takes three requests less.
