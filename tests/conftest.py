@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -12,6 +13,7 @@ import pytest
 
 from harness import LocalCluster, ValkeyCluster
 from harness.migration import Migration, StandaloneServer
+from harness.paths import find_memory_directory
 from harness.peers import REFERENCE_SERVER
 from history.checked_load import CheckedLoad
 
@@ -41,8 +43,11 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
     clusters: list[LocalCluster] = []
     with ExitStack() as cleanup:
 
-        def start(**options: Any) -> LocalCluster:
-            cluster = LocalCluster(tmp_path / f"cluster{len(clusters)}", **options)
+        def start(prefers_memory: bool = False, **options: Any) -> LocalCluster:
+            parent = tmp_path
+            if prefers_memory and (directory := find_memory_directory()):
+                parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=directory)))
+            cluster = LocalCluster(parent / f"cluster{len(clusters)}", **options)
             clusters.append(cluster)
             cleanup.callback(release_cluster, cluster)
             cluster.start_cluster()

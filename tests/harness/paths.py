@@ -1,7 +1,9 @@
 """Locations of the executables under test."""
 
+import contextlib
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -25,3 +27,12 @@ def find_tool(name: str) -> Path:
     if path is None:
         raise FileNotFoundError(f"{name} is not installed; run scripts/install-test-packages")
     return Path(path)
+
+
+def find_memory_directory() -> str | None:
+    """Returns a tmpfs with O_DIRECT and space for a cluster. No disk I/O delays its syncs."""
+    with contextlib.suppress(OSError), tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        os.close(os.open(file.name, os.O_RDWR | os.O_DIRECT))
+        if shutil.disk_usage("/dev/shm").free > 4 << 30:
+            return "/dev/shm"
+    return None

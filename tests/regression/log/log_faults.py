@@ -1,8 +1,6 @@
 """Faults of log nodes, and checks of acknowledged writes."""
 
-import contextlib
 import json
-import os
 import random
 import re
 import shutil
@@ -10,6 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from harness.paths import find_memory_directory
 from regression.scenario import (
     ErrorReply,
     HealthyCluster,
@@ -208,10 +207,7 @@ def prefer_memory_file_system():
     """Puts later clusters on tmpfs if it supports O_DIRECT, so that other programs' disk I/O does
     not slow them.
     """
-    with contextlib.suppress(OSError), tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        os.close(os.open(file.name, os.O_RDWR | os.O_DIRECT))
-        if shutil.disk_usage("/dev/shm").free > 4 << 30:
-            tempfile.tempdir = "/dev/shm"
+    tempfile.tempdir = find_memory_directory()
 
 
 def write_random_values(connection, indexes):
