@@ -242,8 +242,10 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [migration-source-history.md](migration-source-history.md): The import misjudged a restarted or reshaped source.
 - [migration-split-transactions.md](migration-split-transactions.md): KeelKV showed half of a transaction of the source.
 - [node-redis-discovery-hangs.md](node-redis-discovery-hangs.md): node-redis waited without a limit for a crashed node.
+- [node-redis-loses-shard-channel.md](node-redis-loses-shard-channel.md): node-redis loses a moved shard channel (open).
 - [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
+- [own-script-write-invalidated-late.md](own-script-write-invalidated-late.md): A connection's own script write was invalidated after its reply.
 - [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.
 - [patterns-omit-key-tables.md](patterns-omit-key-tables.md): `MEMORY PATTERNS` omitted the key tables.
 - [paused-feed-starves-copy.md](paused-feed-starves-copy.md): A copy stayed loading because each pause of its feed cost a round trip.
@@ -256,6 +258,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [quadratic-pattern-matching.md](quadratic-pattern-matching.md): Bug: a pattern of a subscription or an ACL rule stalled its worker.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
+- [redirected-tracking-loses-read.md](redirected-tracking-loses-read.md): A read of a client that tracks with REDIRECT lost its registration.
 - [redirection-loop-on-reused-port.md](redirection-loop-on-reused-port.md): Bug: a site client was redirected to its own connection without end.
 - [redis-py-cache-hangs.md](redis-py-cache-hangs.md): Bug: redis-py with its cache hung after one MOVED.
 - [redis-py-forgets-seeds.md](redis-py-forgets-seeds.md): redis-py does not leave a site whose only data node is down (open).

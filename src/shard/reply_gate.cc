@@ -141,6 +141,14 @@ inline void ReplyGate::pass_reply(const Mark& mark, Lsn uncommitted_lsn, Consume
                          is_last ? &buffer_ : nullptr);
 }
 
+void ReplyGate::insert_bytes(std::size_t position, std::string_view bytes) {
+  buffer_.insert(position, bytes);
+  for (auto mark = marks_.rbegin(); mark != marks_.rend() && mark->begin >= position; ++mark) {
+    mark->begin += bytes.size();
+    mark->end += bytes.size();
+  }
+}
+
 void ReplyGate::free_if_empty() {
   if (!buffer_.empty() || !marks_.empty()) return;
   buffer_.shrink_to_fit();

@@ -363,3 +363,27 @@ def test_redis_py_refuses_to_cache(cluster):
     )
     result = subprocess.run([CLIENT_PYTHON, "-Bc", program], capture_output=True, timeout=60)
     assert b"client-side caching is supported by Redis 7.4 or later" in result.stderr
+
+
+@pytest.mark.parametrize("address", ["primary", "gateway"], indirect=True)
+def test_own_write_of_an_unlisted_key_is_invalidated_before_its_reply(address):
+    write = "redis.call('SET', '{a}key', 1)"
+    other_keys = [f"{{a}}{index}" for index in range(20_000)]
+    requests = [
+        [("EVAL", write, 1, "{a}")],
+        [("EVAL", f"for index = 1, 1e7 do end {write}", 1, "{a}")],
+        [("EVAL", f"{write} return redis.error_reply('failed')", 1, "{a}")],
+        [("EVAL", f"for i = 1, 2e4 do redis.call('DEL', '{{a}}' .. i) end {write}", 1, "{a}")],
+        [("EVAL", "redis.call('FLUSHALL')", 0)],
+        [("MULTI",), ("EVAL", write, 1, "{a}"), ("EXEC",)],
+        [("IDEMPOTENT", "{a}token", "EVAL", write, 1, "{a}")],
+        [("DEL", *other_keys, "{a}key")],
+    ]
+    for index, commands in enumerate(requests):
+        with TrackingClient(address) as client:
+            for command in [("GET", "{a}key"), *commands]:
+                client.send_command(*command)
+            client.cache["{a}key"] = client.read_reply()
+            for _ in commands:
+                client.read_reply()
+            assert not client.cache, index

@@ -32,6 +32,11 @@ std::pair<const CommandSpec*, Arguments> unwrap_command(const commands::CommandT
   return {};
 }
 
+std::size_t count_forwarded_requests(const ClientExecutor& client) {
+  const GatewayClient* const gateway = client.find_gateway_client();
+  return gateway == nullptr ? 0 : gateway->get_unanswered_count();
+}
+
 }  // namespace
 
 ClientTracker::ClientTracker(ClientExecutor& client, TrackingOptions options)
@@ -59,6 +64,7 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
   std::vector<std::string_view> read_keys;
   std::vector<std::string_view> written_keys;
   bool deletes_all_keys = false;
+  bool has_unlisted_writes = false;
   std::size_t key_bytes = 0;
   const auto add_command = [&](const CommandSpec& command, Arguments words) {
     const bool reads =
@@ -67,10 +73,13 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
     if ((!reads && !writes) || command.has_flag(commands::kChannelKeys) || !may_run(command, words))
       return;
     must_invalidate_all_ |= reads && has_key_pattern(command, words);
-    deletes_all_keys |= command.name == "flushall" || command.name == "flushdb";
+    deletes_all_keys |= is_flush_command(command);
     for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(command, words)) {
       key_bytes += kKeyOverheadBytes + words[index].size();
-      if (key_bytes > kMaxRequestKeyBytes) return;
+      if (key_bytes > kMaxRequestKeyBytes) {
+        has_unlisted_writes |= writes;
+        return;
+      }
       if (reads) read_keys.push_back(words[index]);
       if (writes && may_write_key(command, position++) && registry_.remove_key(words[index], id_))
         written_keys.emplace_back(words[index]);
@@ -88,12 +97,16 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
   // A client must not find its own write's old value in its cache after the reply. This message
   // reveals nothing but the client's own request, so it need not wait for the commit.
   if (!written_keys.empty()) send_invalidation(written_keys);
-  if (deletes_all_keys) send_invalidation(std::nullopt);
+  if (deletes_all_keys || has_unlisted_writes) send_invalidation(std::nullopt);
+  if (options_.redirect_id != 0)
+    get_request_keys(count_forwarded_requests(client_))
+        .keys.assign(read_keys.begin(), read_keys.end());
   for (const std::string_view key : read_keys) registry_.add_key(key, id_);
   must_invalidate_all_ |= key_bytes > kMaxRequestKeyBytes;
 }
 
-void ClientTracker::finish_request() {
+void ClientTracker::finish_request(std::size_t reply_begin) {
+  if (count_forwarded_requests(client_) == 0) invalidate_before_reply(reply_begin);
   const CommandSpec* const command = client_.get_last_command();
   if (client_.find_command_queue() == nullptr &&
       (command == nullptr || !command->name.starts_with("client|")))
@@ -109,6 +122,37 @@ void ClientTracker::add_script_reads(const ScriptReads& reads, bool may_have_cha
     if (registry_.add_key(key, id_) && may_have_changed) uncertain_keys.push_back(key);
   }
   if (!uncertain_keys.empty()) send_invalidation(uncertain_keys);
+}
+
+void ClientTracker::add_script_writes(const ScriptReads& reads, std::size_t request_index) {
+  if (options_.ignores_own_writes || reads.written_bytes == 0) return;
+  ScriptReads& keys = get_request_keys(request_index);
+  keys.written_keys = reads.written_keys;
+  keys.written_bytes = reads.written_bytes;
+}
+
+void ClientTracker::begin_forwarded_reply() {
+  invalidate_before_reply(client_.get_reply().get_position());
+  ++forwarded_reply_count_;
+}
+
+void ClientTracker::invalidate_before_reply(std::size_t reply_begin) {
+  const auto node = request_keys_.extract(forwarded_reply_count_);
+  if (!node) return;
+  // Written keys stay registered, because later reads may be in flight. One that is not registered
+  // may still be cached, with its invalidation waiting behind this reply.
+  const std::vector<std::string>& written_keys = node.mapped().written_keys;
+  std::vector<std::string_view> keys(written_keys.begin(), written_keys.end());
+  // A redirected invalidation waits for no reply, so it can end a registration before the read.
+  for (const std::string& key : node.mapped().keys) {
+    if (registry_.add_key(key, id_)) keys.push_back(key);
+  }
+  shard::ReplyGate& gate = client_.get_output().get_gate();
+  if (node.mapped().has_unlisted_writes()) {
+    gate.insert_bytes(reply_begin, route_invalidation(std::nullopt));
+  } else if (!keys.empty()) {
+    gate.insert_bytes(reply_begin, route_invalidation(keys));
+  }
 }
 
 void ClientTracker::handle_blocking() {
@@ -135,17 +179,23 @@ bool ClientTracker::is_subscribed_to(std::string_view key) const {
 }
 
 void ClientTracker::send_invalidation(std::optional<std::span<const std::string_view>> keys) {
+  if (const std::string message = route_invalidation(keys); !message.empty())
+    send_behind_replies(message);
+}
+
+std::string ClientTracker::route_invalidation(
+    std::optional<std::span<const std::string_view>> keys) {
   ClientExecutor* const receiver =
       options_.redirect_id == 0 ? &client_
                                 : client_.get_port_executor().find_client(options_.redirect_id);
   std::string message;
   resp::ReplyWriter writer(message, (receiver ? *receiver : client_).get_reply().get_protocol());
   if (receiver == nullptr) {
-    if (std::exchange(is_redirect_broken_, true) || !writer.is_resp3()) return;
+    if (std::exchange(is_redirect_broken_, true) || !writer.is_resp3()) return {};
     writer.write_push_header(2);
     writer.write_bulk_string("tracking-redir-broken");
     writer.write_integer(options_.redirect_id);
-    return send_behind_replies(message);
+    return message;
   }
   if (writer.is_resp3()) {
     writer.write_push_header(2);
@@ -155,12 +205,13 @@ void ClientTracker::send_invalidation(std::optional<std::span<const std::string_
     writer.write_bulk_string("message");
     writer.write_bulk_string("__redis__:invalidate");
   } else {
-    return;
+    return {};
   }
   keys ? writer.write_bulk_string_array(*keys) : writer.write_null();
-  if (receiver == &client_) return send_behind_replies(message);
+  if (receiver == &client_) return message;
   receiver->get_reply().write_raw(message);
   receiver->wake();
+  return {};
 }
 
 // An invalidation ends the registration, so it must follow the reply of every read that has been

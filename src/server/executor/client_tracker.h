@@ -1,6 +1,7 @@
 // This file defines the state of one client after CLIENT TRACKING ON.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -47,11 +48,15 @@ class ClientTracker {
   // Call this before each attempt to execute or forward a request.
   void begin_request(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Call this once the request's reply has its position in the output.
-  void finish_request();
+  void finish_request(std::size_t reply_begin);
+  // Call this before each reply of a forwarded request is appended to the output.
+  void begin_forwarded_reply();
   // Returns whether the reads of the last request that has begun are tracked.
   bool is_request_cached() const { return is_request_cached_; }
   // If `may_have_changed`, the port may have reported a later change of the keys already.
   void add_script_reads(const ScriptReads& reads, bool may_have_changed);
+  // `request_index` counts the unanswered forwarded requests ahead of the script's.
+  void add_script_writes(const ScriptReads& reads, std::size_t request_index);
   // The client's current request has blocked on this node.
   void handle_blocking();
   // Invalidates all keys ahead of a blocked request, behind which other invalidations wait.
@@ -67,6 +72,13 @@ class ClientTracker {
   void send_invalidation(std::optional<std::span<const std::string_view>> keys);
 
  private:
+  ScriptReads& get_request_keys(std::size_t request_index) {
+    return request_keys_[forwarded_reply_count_ + request_index];
+  }
+  // Handles the `request_keys_` of the request whose reply begins at `reply_begin` of the output.
+  void invalidate_before_reply(std::size_t reply_begin);
+  // Sends the message if there is a REDIRECT. Returns the bytes for the client's own connection.
+  std::string route_invalidation(std::optional<std::span<const std::string_view>> keys);
   bool may_run(const commands::CommandSpec& spec, commands::Arguments arguments) const;
   void send_behind_replies(std::string_view message);
 
@@ -79,6 +91,10 @@ class ClientTracker {
   bool is_redirect_broken_ = false;
   bool must_invalidate_all_ = false;
   std::string delayed_messages_;
+  std::uint64_t forwarded_reply_count_ = 0;
+  // Holds the script writes of each unanswered request, and with REDIRECT its reads. The key is the
+  // value of `forwarded_reply_count_` at its reply.
+  std::map<std::uint64_t, ScriptReads> request_keys_;
 };
 
 }  // namespace keelkv::server

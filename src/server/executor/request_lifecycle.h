@@ -192,7 +192,7 @@ inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
     gateway_client_->hold_local_reply(reply_begin);
   }
   if (tracker_) [[unlikely]] {
-    if (state_.is_in(kIdle)) tracker_->finish_request();
+    if (state_.is_in(kIdle)) tracker_->finish_request(reply_begin);
     if (state_.is_in(kBlocked)) tracker_->handle_blocking();
   }
 }

@@ -82,8 +82,10 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
 void RequestRunner::report_script_reads(const ScriptReads& reads) {
   if (forwarded_client_ != nullptr) {
     forwarded_client_->send_script_reads(reads, get_shard().get_applied_lsn());
-  } else if (tracker_->is_request_cached()) {
-    tracker_->add_script_reads(reads, /*may_have_changed=*/false);
+  } else {
+    tracker_->add_script_writes(reads, /*request_index=*/0);
+    if (tracker_->is_request_cached())
+      tracker_->add_script_reads(reads, /*may_have_changed=*/false);
   }
 }
 

@@ -379,7 +379,9 @@ bool GatewayClient::handle_script_reads(const Item& item) {
   const Result<ScriptReads> reads = decode<ScriptReads>(item.payload);
   if (!reads || item.sequence >= first_unsent_sequence_) return false;
   ClientTracker* const tracker = client_.find_tracker();
-  if (tracker != nullptr && requests_[item.sequence - first_sequence_].has_tracked_script) {
+  if (tracker == nullptr) return true;
+  tracker->add_script_writes(*reads, item.sequence - first_sequence_);
+  if (requests_[item.sequence - first_sequence_].has_tracked_script) {
     const Lsn reported_lsn = client_.get_port_executor().find_shard()->get_committed_state_lsn();
     tracker->add_script_reads(*reads, /*may_have_changed=*/reported_lsn > item.value);
   }
@@ -505,8 +507,12 @@ void GatewayClient::answer_first_request(std::string_view reply) {
       failed_end_sequence_ = get_next_sequence();
   } else if (request.has_tracked_script &&
              !(gateway_.is_active() && gateway_.has_version_3_primary())) [[unlikely]] {
-    // Neither the log nor a primary of release 0.3 tells which keys the script has read.
+    // Neither the log nor a primary of release 0.3 tells which keys the script has used.
+    if (request.may_write) client_.find_tracker()->invalidate_all_at_once();
     client_.find_tracker()->send_invalidation(std::nullopt);
+  }
+  if (ClientTracker* tracker = client_.find_tracker()) [[unlikely]] {
+    tracker->begin_forwarded_reply();
   }
   std::string& output = client_.get_output().get_gate().get_buffer();
   if (!request.is_muted) [[likely]] {

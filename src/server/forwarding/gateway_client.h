@@ -65,6 +65,7 @@ class GatewayClient {
   // Sends the new requests and grants credit. Call it after each turn and each wakeup.
   void flush(bool is_output_full);
   bool has_unanswered_request() const { return !requests_.empty(); }
+  std::size_t get_unanswered_count() const { return requests_.size(); }
   // Returns whether the oldest request waits for a key on the primary.
   bool is_blocked() const { return blocked_sequence_ == first_sequence_ || is_abandoned(); }
   // Returns whether an unanswered request is a blocking command, which may have taken an element.
