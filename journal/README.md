@@ -232,6 +232,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [late-catalog-write.md](late-catalog-write.md): A late PUT reverted the catalog.
 - [late-import-requests.md](late-import-requests.md): A late request of a finished import overwrote newer writes.
 - [late-memory-pressure.md](late-memory-pressure.md): Expansions waited for a measurement to raise the memory pressure.
+- [late-request-of-killed-import.md](late-request-of-killed-import.md): A late request of a killed import overwrote newer writes.
 - [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
 - [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.
 - [migration-abort-status.md](migration-abort-status.md): The import exited with 0 after an abort.

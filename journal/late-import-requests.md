@@ -33,4 +33,5 @@ A later restore must not delete a fence: `test_restore_keeps_the_fences_of_an_ea
 ## Cost
 
 One SHA-256 and about 70 bytes of request for each key. No stored format changes, but `import` and `restore` refuse
-nodes of release 0.3. A fence lasts 24 hours. A run that fails or is killed cannot fence its last requests.
+nodes of release 0.3. A fence lasts 24 hours. A run that fails or is killed cannot fence its last requests;
+[late-request-of-killed-import.md](late-request-of-killed-import.md) covers those.

@@ -51,20 +51,7 @@ class RepairTarget final : public transfer::ClusterTarget {
   }
 
   Result<resp::Reply> rename_key(const client::Request& request) {
-    const Slot slot = request.slot;
-    const std::vector<client::Request> transaction{{slot, {"MULTI"}},
-                                                   {slot, make_token_command(slot)},
-                                                   {slot, request.command},
-                                                   {slot, {"EXEC"}}};
-    const Status status = retry_while_unavailable([&]() -> Status {
-      for (const Result<resp::Reply>& reply : ClusterTarget::execute_once(transaction)) {
-        if (!reply) return std::unexpected(reply.error());
-        for (const resp::Reply& result : reply->elements) {
-          if (result.is_error()) return make_error(ErrorCode::kInvalidArgument, "{}", result.text);
-        }
-      }
-      return {};
-    });
+    const Status status = execute_idempotent({request});
     if (status) return resp::Reply();
     // After kUnavailable, the importer would write the key again with another token.
     Error error = status.error();
@@ -207,7 +194,7 @@ Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
   deletions.reserve(new_keys.size());
   for (const std::string& name : new_keys) {
     tokens.add_overwritten_key(name);
-    deletions.push_back({get_key_slot(name), {"UNLINK", name}});
+    deletions.push_back({get_key_slot(name), {"UNLINK", name}, /*is_fenced=*/false, name});
   }
   KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), std::move(deletions)));
   if (restore.selector)

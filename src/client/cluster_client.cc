@@ -1,6 +1,7 @@
 #include "client/cluster_client.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <set>
 #include <thread>
@@ -23,6 +24,18 @@ bool is_unavailable(const Error& error) { return error.code == ErrorCode::kUnava
 
 std::string make_fence_token(Slot slot, std::string_view fence_id) {
   return fmt::format("{}{}", get_slot_tag(slot), fence_id);
+}
+
+Command make_conditional_command(const Request& request, std::string_view fence_id) {
+  constexpr std::ptrdiff_t kTokenArgumentCount = 4;  // IDEMPOTENT token EX seconds
+  const auto wrapped_begin =
+      request.command.begin() + (request.is_fenced ? 0 : kTokenArgumentCount);
+  Command command(request.command.begin(), wrapped_begin);
+  if (request.is_fenced)
+    command = {"IDEMPOTENT", make_fence_token(request.slot, fence_id), "NOSTORE"};
+  if (request.watched_key) command.insert(command.end(), {"IFWATCHED", *request.watched_key});
+  command.insert(command.end(), wrapped_begin, request.command.end());
+  return command;
 }
 
 }  // namespace
@@ -176,29 +189,43 @@ Status ClusterClient::raise_fences() {
   return status;
 }
 
-std::vector<Result<resp::Reply>> ClusterClient::send_requests(std::span<const Request> requests) {
+std::vector<Result<resp::Reply>> ClusterClient::watch_keys(std::span<const Request> requests) {
   std::vector<Result<resp::Reply>> replies(requests.size());
+  std::map<io::Endpoint, Result<resp::Reply>> unwatch_replies;
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    const Request& request = requests[index];
-    Command fenced_command;
-    if (request.is_fenced) {
-      fenced_command = {"IDEMPOTENT", make_fence_token(request.slot, fence_id_), "NOSTORE"};
-      fenced_command.insert(fenced_command.end(), request.command.begin(), request.command.end());
-    }
-    get_connection(primaries_[request.slot])
-        .send_command(request.is_fenced ? fenced_command : request.command, replies[index]);
+    if (!requests[index].watched_key) continue;
+    const io::Endpoint& primary = primaries_[requests[index].slot];
+    Connection& connection = get_connection(primary);
+    if (const auto [entry, is_new] = unwatch_replies.try_emplace(primary); is_new)
+      connection.send_command({"UNWATCH"}, entry->second);
+    connection.send_command({"WATCH", *requests[index].watched_key}, replies[index]);
   }
+  if (unwatch_replies.empty()) return replies;
   wait_for_replies(std::min(kReplyTimeout, options_.timeout));
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (requests[index].watched_key && replies[index])
+      replies[index] = unwatch_replies.at(primaries_[requests[index].slot]);
+  }
   return replies;
 }
 
-std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Request> requests) {
-  if (const Status status = raise_fences(); !status) {
-    return {requests.size(), std::unexpected(status.error())};
-  }
-  std::vector<Result<resp::Reply>> replies = send_requests(requests);
+std::vector<Result<resp::Reply>> ClusterClient::send_requests(std::span<const Request> requests) {
+  std::vector<Result<resp::Reply>> replies = watch_keys(requests);
+  std::vector<std::size_t> fenced_indexes;
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    if (replies[index] || !requests[index].is_fenced) continue;
+    if (!replies[index]) continue;
+    const Request& request = requests[index];
+    Connection& connection = get_connection(primaries_[request.slot]);
+    if (request.is_fenced) fenced_indexes.push_back(index);
+    if (request.is_fenced || request.watched_key) {
+      connection.send_command(make_conditional_command(request, fence_id_), replies[index]);
+    } else {
+      connection.send_command(request.command, replies[index]);
+    }
+  }
+  wait_for_replies(std::min(kReplyTimeout, options_.timeout));
+  for (const std::size_t index : fenced_indexes) {
+    if (replies[index]) continue;
     Error& error = replies[index].error();
     const Slot slot = requests[index].slot;
     const std::string_view cause = get_cause(error, primaries_[slot]);
@@ -208,6 +235,44 @@ std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Req
           fmt::format("{} lacks IDEMPOTENT NOSTORE; upgrade every node to release 0.4 first",
                       io::format_endpoint(primaries_[slot]));
     }
+  }
+  return replies;
+}
+
+std::vector<Result<resp::Reply>> ClusterClient::attempt_requests(
+    std::span<const Request> requests) {
+  if (const Status status = raise_fences(); !status) {
+    return {requests.size(), std::unexpected(status.error())};
+  }
+  return send_requests(requests);
+}
+
+std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Request> requests) {
+  std::vector<Result<resp::Reply>> replies = attempt_requests(requests);
+  const auto is_refused = [&](std::size_t index) {
+    return !replies[index] && requests[index].watched_key &&
+           get_cause(replies[index].error(), primaries_[requests[index].slot])
+               .starts_with("CHANGED ");
+  };
+  std::vector<std::size_t> refused_indexes;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (is_refused(index)) refused_indexes.push_back(index);
+  }
+  const MonotonicTime deadline = std::min(MonotonicClock::now() + options_.timeout, deadline_);
+  while (!refused_indexes.empty() && MonotonicClock::now() < deadline) {
+    std::vector<Request> refused_requests;
+    refused_requests.reserve(refused_indexes.size());
+    for (const std::size_t index : refused_indexes) refused_requests.push_back(requests[index]);
+    std::vector<Result<resp::Reply>> new_replies = attempt_requests(refused_requests);
+    for (std::size_t position = 0; position < refused_indexes.size(); ++position)
+      replies[refused_indexes[position]] = std::move(new_replies[position]);
+    std::erase_if(refused_indexes, std::not_fn(is_refused));
+  }
+  for (const std::size_t index : refused_indexes) {
+    replies[index] = make_error(ErrorCode::kTimeout,
+                                "another client wrote it during every attempt for {} s; stop that "
+                                "client, and repeat the command",
+                                to_seconds(options_.timeout));
   }
   return replies;
 }
@@ -280,7 +345,11 @@ Result<std::vector<resp::Reply>> ClusterClient::broadcast_commands(
     SlotSet first_slots;
     for (const Slot slot : list_first_slots()) {
       first_slots.set(slot);
-      for (const Command& command : commands) requests.push_back({slot, command, is_fenced});
+      for (const Command& command : commands) {
+        requests.push_back({slot, command, is_fenced});
+        if (is_fenced && command[0] == "FUNCTION")
+          requests.back().watched_key = make_fence_key(slot);
+      }
     }
     // Otherwise a replica could answer, and then become the primary.
     if (needs_confirmation) KEELKV_RETURN_IF_ERROR(confirm_primaries(first_slots));

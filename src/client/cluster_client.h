@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,11 @@ struct Request {
   // If this write gets no definite reply, the client sends nothing else until the write can no
   // longer execute. Only KeelKV supports it, and not in a transaction or with IDEMPOTENT.
   bool is_fenced = false;
+  // If this is set, the write is sent after the reply to a WATCH of this key, and is refused if
+  // the key or the function libraries have changed since. So it cannot undo a later write, even if
+  // it outlives this process. The client repeats a refused write, after the other requests. It
+  // needs `is_fenced`, or a command that begins with IDEMPOTENT token EX seconds.
+  std::optional<std::string> watched_key = {};
 };
 
 // Returns the key, which never exists, that the scope of a fence's token names.
@@ -65,8 +71,8 @@ class ClusterClient {
   // that is cut off reports an old topology, and a command without keys is not redirected.
   Status confirm_primaries(const SlotSet& slots);
 
-  // Sends each request once. The requests for one primary execute in order. Precondition:
-  // refresh_topology() has succeeded.
+  // Executes each request at most once. The requests for one primary execute in order.
+  // Precondition: refresh_topology() has succeeded.
   std::vector<Result<resp::Reply>> execute_once(std::span<const Request> requests);
   // Sends `command` once to each of `endpoints`, which may be any nodes.
   std::vector<Result<resp::Reply>> execute_on_nodes(std::span<const io::Endpoint> endpoints,
@@ -95,6 +101,9 @@ class ClusterClient {
   Connection& get_connection(const io::Endpoint& endpoint);
   void wait_for_replies(Duration timeout);
   std::vector<Result<resp::Reply>> send_requests(std::span<const Request> requests);
+  // Returns the reply of each request's WATCH, or an empty one if it needs none.
+  std::vector<Result<resp::Reply>> watch_keys(std::span<const Request> requests);
+  std::vector<Result<resp::Reply>> attempt_requests(std::span<const Request> requests);
   Result<std::vector<resp::Reply>> broadcast_commands(std::span<const Command> commands,
                                                       bool is_fenced);
   Status fetch_topology(const io::Endpoint& endpoint);

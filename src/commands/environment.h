@@ -118,6 +118,9 @@ class Environment {
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}
 
+  // Call it within use_session(), when a function library is loaded or deleted.
+  virtual void report_library_change() {}
+
   // Calls `action` with exclusive access to the client's session. Handlers must not cast
   // this environment itself, because a slow request has a substitute on another thread.
   virtual void use_session(absl::FunctionRef<void(Environment&)> action) { action(*this); }

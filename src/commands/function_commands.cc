@@ -43,6 +43,10 @@ void execute_fcall(CommandContext& context) {
   engine.run_function(context, *library, function->second, invocation);
 }
 
+void report_library_change(CommandContext& context) {
+  context.environment.use_session([](Environment& session) { session.report_library_change(); });
+}
+
 // Returns the library's name.
 std::string_view load_library(CommandContext& context, std::string_view source, bool may_replace) {
   store::Transaction& transaction = context.transaction;
@@ -60,6 +64,7 @@ std::string_view load_library(CommandContext& context, std::string_view source, 
   }
   scripting::delete_stored_library(transaction, name);
   scripting::store_library(transaction, name, source, library);
+  report_library_change(context);
   return name;
 }
 
@@ -76,6 +81,7 @@ void execute_function_delete(CommandContext& context) {
   if (!scripting::delete_stored_library(context.transaction, context.arguments[2])) {
     throw_error("ERR Library not found");
   }
+  report_library_change(context);
   context.reply.write_ok();
 }
 
@@ -84,6 +90,7 @@ void execute_function_flush(CommandContext& context) {
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   if (reader.has_next()) throw_error("ERR FUNCTION FLUSH only supports SYNC|ASYNC option");
   scripting::delete_stored_libraries(context.transaction);
+  report_library_change(context);
   context.reply.write_ok();
 }
 
@@ -127,6 +134,7 @@ void execute_function_restore(CommandContext& context) {
   }
   for (const std::string& source : sources) load_library(context, source, false);
   std::move(undo_changes).Cancel();
+  report_library_change(context);
   context.reply.write_ok();
 }
 

@@ -141,6 +141,10 @@ class PieceWriter {
     return true;
   }
 
+  void add_rename(std::string_view name) {
+    if (add_command("RENAME", {name})) batch_.back().watched_key = name;
+  }
+
   const Status& flush() {
     for (const Result<resp::Reply>& reply : target_.execute_once(std::exchange(batch_, {}))) {
       if (!reply && status_) status_ = std::unexpected(reply.error());
@@ -294,7 +298,7 @@ Status ClusterImporter::add_payload(std::string_view name, std::string payload,
   client::Command command{"RESTORE", std::string(name), std::to_string(deadline.value_or(0)),
                           {},        "REPLACE",         "ABSTTL"};
   command[3] = std::move(payload);
-  batch_.push_back({get_key_slot(name), std::move(command), /*is_fenced=*/true});
+  batch_.push_back({get_key_slot(name), std::move(command), /*is_fenced=*/true, std::string(name)});
   return batch_.size() >= kMaxBatchCommandCount || batch_bytes_ >= kMaxBatchBytes ? finish()
                                                                                   : Status();
 }
@@ -315,7 +319,7 @@ Status ClusterImporter::add_key_by_rename(std::string_view name, const rdb::Valu
     }
     if (deadline) writer.add_command("PEXPIREAT", {std::to_string(*deadline)});
     // The rename must not follow a failed piece.
-    if (writer.flush()) writer.add_command("RENAME", {name});
+    if (writer.flush()) writer.add_rename(name);
     const Status status = writer.flush();
     if (status) return {};
     // The key, or its last field, expired meanwhile.

@@ -32,6 +32,9 @@ class RecordingProxy:
     def inspect_recording(self, recording: bytearray) -> None:
         """Precedes the forwarding of new bytes. A ConnectionError closes the connection."""
 
+    def forward_request(self, primary: socket.socket, data: bytes) -> None:
+        primary.sendall(data)
+
     def list_recordings(self) -> list[bytes]:
         return [bytes(recording) for recording in self._recordings]
 
@@ -66,6 +69,6 @@ class RecordingProxy:
                 if sender is client:
                     recording += data
                     self.inspect_recording(recording)
-                    primary.sendall(data)
+                    self.forward_request(primary, data)
                 else:
                     client.sendall(data.replace(old_endpoint, new_endpoint))

@@ -47,6 +47,10 @@ struct RequestRun {
       reply.write_raw(*first_reply);
       return;
     }
+    const std::optional<std::string_view>& watched_key = request.token->watched_key;
+    if (watched_key && !environment.check_watched_key(transaction, *watched_key)) {
+      throw_error("CHANGED the key of IFWATCHED is not watched, or has changed since WATCH");
+    }
     if (is_refused_for_memory(request.spec->flags)) throw_error("{}", kOutOfMemoryError);
     if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level()) ||
         is_stored_read_refused(request.spec->flags)) {

@@ -51,6 +51,8 @@ class RequestEnvironment : public commands::Environment {
 
   // Returns false if a watched key has changed. It is called once, before a block's commands.
   virtual bool check_watches(store::Transaction& transaction) = 0;
+  // Works like check_watches(), for the TokenRequest::watched_key of a single command.
+  virtual bool check_watched_key(store::Transaction& transaction, std::string_view key) = 0;
 
   virtual void record_token_replay() = 0;
   // A resend waits for the whole first execution, so the lifetime must count from the end of that.

@@ -92,6 +92,17 @@ bool ClientEnvironment::check_watches(store::Transaction& transaction) {
   return !get_watches().is_invalid();
 }
 
+bool ClientEnvironment::check_watched_key(store::Transaction& transaction, std::string_view key) {
+  // This makes the reply depend on the key's last write, and waits for a lock.
+  std::ignore = transaction.open_without_value(key);
+  get_watches().set_ignores_writes(true);
+  return get_watches().is_key_unchanged(key);
+}
+
+void ClientEnvironment::report_library_change() {
+  get_port_executor().get_watches().record_shard_change();
+}
+
 void ClientEnvironment::handle_work_limit(std::size_t /*unit_count*/) {
   if (is_inline() && !reach_injection_point("bug_ignore_work_limit"))
     throw commands::WorkLimitExceeded();

@@ -55,6 +55,8 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                               store::Transaction* transaction) final;
   bool check_watches(store::Transaction& transaction) final;
+  bool check_watched_key(store::Transaction& transaction, std::string_view key) final;
+  void report_library_change() final;
   void record_token_replay() final { ++get_port_executor().get_statistics().replayed_token_count; }
 
  protected:

@@ -188,6 +188,13 @@ bool DetachedEnvironment::check_watches(store::Transaction& transaction) {
   return are_valid;
 }
 
+bool DetachedEnvironment::check_watched_key(store::Transaction& transaction, std::string_view key) {
+  bool is_valid = false;
+  call_client(
+      [&](RequestRunner& client) { is_valid = client.check_watched_key(transaction, key); });
+  return is_valid;
+}
+
 void DetachedEnvironment::publish_keyspace_event(commands::EventClass event_class,
                                                  std::string_view event, std::string_view key) {
   notify_client(

@@ -79,6 +79,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                               store::Transaction* transaction) override;
   bool check_watches(store::Transaction& transaction) override;
+  bool check_watched_key(store::Transaction& transaction, std::string_view key) override;
   void record_token_replay() override;
   UnixMilliseconds compute_token_deadline(store::Transaction& transaction,
                                           std::int64_t lifetime_ms) override;

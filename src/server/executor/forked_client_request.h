@@ -61,6 +61,9 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                               store::Transaction* transaction) override;
   bool check_watches(store::Transaction& /*transaction*/) override { return true; }
+  bool check_watched_key(store::Transaction& /*transaction*/, std::string_view /*key*/) override {
+    return true;
+  }
   void record_token_replay() override { has_replayed_token_ = true; }
   // extend_commit() sets the deadline, because logging the result can outlast the lifetime.
   UnixMilliseconds compute_token_deadline(store::Transaction& /*transaction*/,

@@ -94,6 +94,7 @@ TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_ver
   } else if (reader.accept_keyword("nostore")) {
     request.stores_reply = false;
   }
+  if (reader.accept_keyword("ifwatched", 2)) request.watched_key = reader.read_next();
   request.command = reader.get_remaining();
   return request;
 }

@@ -25,6 +25,8 @@ struct TokenRequest {
   ClusterVersion cluster_version = ClusterVersion::k1;  // This selects the stored format.
   // If false, the request is refused once the token is used, but does not use the token itself.
   bool stores_reply = true;
+  // If this is set, the request executes only while WatchSet::is_key_unchanged() holds for it.
+  std::optional<std::string_view> watched_key = {};
   std::string_view user_name = {};
   commands::Arguments command;  // This is empty inside MULTI.
 };

@@ -45,9 +45,15 @@ void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter
   const TokenRequest token = parse_client_token(client, arguments);
   std::optional<Slot> slot = get_key_slot(token.name);
   const CommandSpec& spec = resolve_wrapped_command(client, token.command, slot);
+  if (token.watched_key && get_key_slot(*token.watched_key) != slot)
+    throw_error("{}", kCrossSlotError);
   const shard::Request request = client.make_shard_request(kWrite, slot);
   if (!admit_transaction(client, request, uses_all_slots(spec))) return;
   client.execute_atomically(request, {.spec = &spec, .arguments = token.command, .token = &token});
+  if (!token.watched_key) return;
+  // The watches have ignored this command's writes, so a later EXEC cannot rely on them.
+  client.get_watches().set_ignores_writes(false);
+  if (!client.get_watches().is_empty()) client.get_watches().invalidate();
 }
 
 bool is_token(const QueuedCommand& command) { return command.spec->has_flag(kHasToken); }
@@ -180,7 +186,7 @@ constexpr std::array kCommands{
         "key name value unix-time-milliseconds [NX]"),
     make_session_row<execute_idempotent>(
         "idempotent", -2, kWrite | kNoScript | kHasToken, kCategory,
-        "token [EX seconds | NOSTORE] [command [arg ...]]", kOneKey),
+        "token [EX seconds | NOSTORE] [IFWATCHED key] [command [arg ...]]", kOneKey),
 };
 
 }  // namespace

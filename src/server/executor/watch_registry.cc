@@ -17,7 +17,12 @@ void WatchRegistry::invalidate_key(std::string_view key) {
   }
 }
 
+void WatchRegistry::record_shard_change() {
+  for (auto& [id, watch] : watches_) watch.has_shard_changed |= !watch.owner->ignores_writes();
+}
+
 void WatchRegistry::invalidate_existing_keys() {
+  record_shard_change();
   for (const auto& [id, watch] : watches_) {
     if (watch.key_existed && !watch.owner->ignores_writes()) watch.owner->invalidate();
   }
@@ -37,6 +42,11 @@ void WatchSet::add_key(std::string_view key, bool key_exists) {
   constexpr std::size_t kOverheadBytes = 160;
   memory_bytes_ += key.size() + kOverheadBytes;
   registry_.watches_.try_emplace({*stored_key, client_id_}, WatchRegistry::Watch{this, key_exists});
+}
+
+bool WatchSet::is_key_unchanged(std::string_view key) const {
+  const auto entry = registry_.watches_.find({key, client_id_});
+  return entry != registry_.watches_.end() && !entry->second.has_shard_changed;
 }
 
 void WatchSet::clear() {

@@ -20,6 +20,8 @@ class WatchRegistry {
   // FLUSHALL affects only the watches of keys that existed.
   void invalidate_existing_keys();
   void invalidate_all_keys();
+  // Records a FLUSHALL or a change of the function libraries for WatchSet::is_key_unchanged().
+  void record_shard_change();
 
  private:
   friend class WatchSet;
@@ -30,6 +32,7 @@ class WatchRegistry {
   struct Watch {
     WatchSet* owner = nullptr;
     bool key_existed = false;
+    bool has_shard_changed = false;
   };
 
   std::map<WatchId, Watch> watches_;
@@ -52,6 +55,9 @@ class WatchSet {
 
   void invalidate() { is_invalid_ = true; }
   bool is_invalid() const { return is_invalid_; }
+  // Returns whether `key` is watched, and has seen no write and no record_shard_change() since.
+  // The other keys of this set do not matter.
+  bool is_key_unchanged(std::string_view key) const;
 
   // The writes of the client's own EXEC must not invalidate its watches, because that EXEC may be
   // undone and executed again.

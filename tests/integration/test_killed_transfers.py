@@ -1,0 +1,131 @@
+"""Delivers a request of `keelkv import` or `restore` after another client's write."""
+
+import socket
+import subprocess
+import threading
+
+import pytest
+
+from harness import KEELKV, Connection, wait_until
+from harness.backup import run_backup_once
+from harness.client_sites import get_site_addresses
+from harness.recording_proxy import RecordingProxy
+from harness.resp import wait_for_input
+from test_import_export import LIBRARY, encode_file, encode_string_key
+from test_key_repair import execute_all, record_time
+
+LARGE_SIZE = 2_000_000
+KEYS = ("{p}:small", "{p}:large", "{p}:created")
+NEW_WRITES = [
+    *[("SET", key, "new") for key in KEYS],
+    ("FUNCTION", "LOAD", "REPLACE", LIBRARY.replace("42", "43")),
+]
+
+
+class HoldingProxy(RecordingProxy):
+    """Holds the first request with `command_name` on its connection, until deliver_request()."""
+
+    def __init__(self, primary_address: str, command_name: bytes) -> None:
+        super().__init__(primary_address)
+        self._command_name = command_name
+        self._is_holding = threading.Event()
+        self._may_deliver = threading.Event()
+        self._is_answered = threading.Event()
+
+    def forward_request(self, primary: socket.socket, data: bytes) -> None:
+        if self._is_holding.is_set() or self._command_name not in data:
+            return super().forward_request(primary, data)
+        self._is_holding.set()
+        self._may_deliver.wait()
+        primary.sendall(data)
+        wait_for_input([primary], None)
+        self._is_answered.set()
+
+    def start_tool(self, *arguments: object) -> "subprocess.Popen[bytes]":
+        """Returns once the request is held."""
+        command = [KEELKV, *map(str, arguments), "--address", self.seed_addresses[0]]
+        process = subprocess.Popen(command)
+        wait_until(self._is_holding.is_set, "the tool sends the request")
+        return process
+
+    def deliver_request(self) -> None:
+        self._may_deliver.set()
+        wait_until(self._is_answered.is_set, "the primary answers the request")
+
+
+@pytest.fixture
+def input_path(tmp_path):
+    library = b"\xf5\x40" + bytes([len(LIBRARY)]) + LIBRARY.encode()
+    large_string = b"\0\x09{p}:large\x80" + LARGE_SIZE.to_bytes(4, "big") + b"x" * LARGE_SIZE
+    path = tmp_path / "input.rdb"
+    path.write_bytes(encode_file(library + encode_string_key(b"{p}:small") + large_string))
+    return path
+
+
+def assert_killed_tool_undoes_no_write(cluster, command_name, *arguments):
+    is_library = command_name == b"LOAD"
+    with HoldingProxy(cluster.wait_for_primary()["address"], command_name) as proxy:
+        with proxy.start_tool(*arguments) as process:
+            process.kill()
+        with cluster.connect_to_primary() as primary:
+            primary.execute_pipeline(NEW_WRITES[-1:] if is_library else NEW_WRITES[:-1])
+            proxy.deliver_request()
+            if is_library:
+                assert primary.execute("FCALL", "answer", 0) == 43
+            else:
+                assert [value and value[:9] for value in primary.execute("MGET", *KEYS)] == [
+                    "new"
+                ] * 3
+
+
+@pytest.mark.parametrize("command_name", [b"RESTORE", b"RENAME", b"LOAD"])
+def test_killed_import_undoes_no_later_write(cluster, input_path, command_name):
+    assert_killed_tool_undoes_no_write(cluster, command_name, "import", input_path)
+
+
+@pytest.mark.parametrize(
+    "command_name, selection",
+    [
+        (b"RESTORE", ()),
+        *[(name, ("--hash-tag", "p")) for name in (b"RESTORE", b"RENAME", b"UNLINK")],
+    ],
+)
+def test_killed_restore_undoes_no_later_write(cluster, tmp_path, command_name, selection):
+    archive = ["--archive", tmp_path / "archive"]
+    execute_all(cluster, ("MSET", "{p}:small", "old", "{p}:large", "x" * LARGE_SIZE))
+    restore_time = record_time()
+    # The later writes repeat these values, which a comparison of values would miss.
+    execute_all(cluster, *NEW_WRITES[:-1])
+    run_backup_once(cluster, archive)
+    arguments = ["restore", *archive, "--time", restore_time, "--replace", *selection]
+    assert_killed_tool_undoes_no_write(cluster, command_name, *arguments)
+
+
+@pytest.mark.parametrize("command_name", [b"RESTORE", b"RENAME", b"LOAD"])
+def test_running_import_repeats_a_refused_write(cluster, input_path, command_name):
+    conflicting_write = NEW_WRITES[{b"RESTORE": 0, b"RENAME": 1, b"LOAD": -1}[command_name]]
+    with HoldingProxy(cluster.wait_for_primary()["address"], command_name) as proxy:
+        with proxy.start_tool("import", input_path) as process:
+            with cluster.connect_to_primary() as primary:
+                primary.execute(*conflicting_write)
+            proxy.deliver_request()
+    assert process.returncode == 0
+    checks = [("STRLEN", "{p}:small"), ("STRLEN", "{p}:large"), ("FCALL", "answer", 0), ("DBSIZE",)]
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute_pipeline(checks) == [1, LARGE_SIZE, 42, 2]
+
+
+def test_ifwatched_depends_only_on_its_key(cluster):
+    def write_key(connection, key):
+        command = ("IDEMPOTENT", "{p}", "NOSTORE", "IFWATCHED", key, "SET", key, "tool")
+        return str(connection.execute_pipeline([command])[0]).split()[0]
+
+    site_addresses = [get_site_addresses(cluster, site)[0] for site in "abc"]
+    for address in [cluster.wait_for_primary()["address"], *site_addresses]:
+        with Connection(address) as connection, cluster.connect_to_primary() as primary:
+            assert write_key(connection, "{p}a") == "CHANGED"
+            connection.execute("WATCH", "{p}a", "{p}b", "{p}missing")
+            primary.execute("SET", "{p}a", "client")
+            assert [write_key(connection, key) for key in ("{p}a", "{p}b")] == ["CHANGED", "OK"]
+            primary.execute("FLUSHALL")
+            assert write_key(connection, "{p}missing") == "CHANGED"
