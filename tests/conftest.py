@@ -128,8 +128,8 @@ def start_migration(tmp_path: Path) -> Iterator[Callable[..., Migration]]:
     directories = (tmp_path / f"migration{index}" for index in itertools.count())
     with ExitStack() as cleanup:
 
-        def start(*arguments: Any) -> Migration:
-            migration = Migration(next(directories), *arguments)
+        def start(*arguments: Any, **options: Any) -> Migration:
+            migration = Migration(next(directories), *arguments, **options)
             cleanup.callback(migration.kill_import)
             return migration
 

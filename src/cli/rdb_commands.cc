@@ -39,6 +39,7 @@ struct ImportArguments {
   std::vector<std::string> paths;
   std::string spool_directory = migration::Options().spool_directory;
   bool may_replace = false;
+  bool may_drop_producer_state = false;
   bool only_checks = false;
   bool only_estimates = false;
   bool follows_source = false;
@@ -63,6 +64,7 @@ Status check_files(const ImportArguments& arguments) {
   std::uint64_t key_count = 0;
   std::vector<std::string> libraries;
   transfer::ParallelReadOptions options{.database = arguments.migration.database};
+  options.may_drop_producer_state = arguments.may_drop_producer_state;
   options.process_keys = [](std::size_t, std::span<rdb::EncodedKey> keys) {
     return transfer::check_keys(keys);
   };
@@ -89,6 +91,7 @@ Status estimate_memory(const ImportArguments& arguments) {
   std::uint64_t key_count = 0;
   transfer::MemoryEstimator estimator;
   transfer::ParallelReadOptions options{.database = arguments.migration.database};
+  options.may_drop_producer_state = true;
   options.process_keys = [&](std::size_t, std::span<rdb::EncodedKey> keys) {
     return estimator.add_keys(keys);
   };
@@ -106,6 +109,7 @@ Status import_files(const ImportArguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
   }
   transfer::ParallelReadOptions options{.database = arguments.migration.database};
+  options.may_drop_producer_state = arguments.may_drop_producer_state;
   std::deque<transfer::ClusterImporter> importers;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     KEELKV_RETURN_IF_ERROR(
@@ -136,6 +140,7 @@ Status run_import(const ImportArguments& arguments) {
     KEELKV_ASSIGN_OR_RETURN(migration::Options options, arguments.migration.load());
     options.spool_directory = arguments.spool_directory;
     options.may_replace_copy = arguments.may_replace;
+    options.may_drop_producer_state = arguments.may_drop_producer_state;
     return migration::explain_denial(migration::run_live_import(options));
   }
   if (arguments.paths.empty()) {
@@ -211,6 +216,9 @@ void add_import_command(CLI::App& application) {
       "--replace", arguments->may_replace,
       "Accept a cluster that has keys, and overwrite those with the same names. With "
       "--follow, delete an unfinished migration's copy if the source lacks its history");
+  command.add_flag(
+      "--drop-producer-state", arguments->may_drop_producer_state,
+      "Accept Redis streams with IDMP producers, and drop their record of sent messages");
   command.add_flag("--check", arguments->only_checks, "Only verify the files")->excludes(follow);
   command
       .add_flag("--estimate", arguments->only_estimates,

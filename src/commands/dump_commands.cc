@@ -103,6 +103,14 @@ void execute_restore(CommandContext& context) {
   if (!contents) throw_error("ERR DUMP payload version or checksum are wrong");
   Result<rdb::Value> value = rdb::restore_value(*contents, kMaxRestoredBytes);
   if (!value) throw_error("ERR Bad data format: {}", value.error().message);
+  // A live migration has asked the operator instead.
+  const UnixMilliseconds producer_deadline = rdb::get_producer_deadline(*value);
+  if (producer_deadline != 0 && !context.transaction.is_migrating() &&
+      producer_deadline > context.transaction.get_now_ms()) {
+    throw_error(
+        "ERR the stream has IDMP producer state until Unix time {} ms, which KeelKV cannot store",
+        producer_deadline);
+  }
 
   if (deadline != kNoDeadline && context.transaction.has_reached(deadline)) {
     delete_key_and_notify(context, key);

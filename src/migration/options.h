@@ -16,6 +16,7 @@ struct Options {
   std::string spool_directory = "/var/tmp";
   // The copy may be replaced with the data of a source that does not continue its history.
   bool may_replace_copy = false;
+  bool may_drop_producer_state = false;  // See transfer::ParallelReadOptions.
 };
 
 inline client::ClusterOptions limit_timeout(client::ClusterOptions options, Duration timeout) {

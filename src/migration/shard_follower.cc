@@ -8,6 +8,7 @@
 #include "migration/snapshot_loader.h"
 #include "migration/stream_reader.h"
 #include "migration/translator.h"
+#include "transfer/parallel_reader.h"
 
 namespace keelkv::migration {
 namespace {
@@ -53,8 +54,7 @@ struct Batch {
 };
 
 // Advances the offset and the selected database of `checkpoint`.
-Result<Batch> read_batch(StreamReader& reader, std::optional<std::uint64_t> database,
-                         Origin& checkpoint) {
+Result<Batch> read_batch(StreamReader& reader, const Options& options, Origin& checkpoint) {
   Batch batch;
   Result<Translation>& translation = batch.last_translation;
   for (std::vector<SlotWriter::Write> transaction;;) {
@@ -63,7 +63,12 @@ Result<Batch> read_batch(StreamReader& reader, std::optional<std::uint64_t> data
     checkpoint.offset += command->size_bytes;
     if (command->arguments.empty()) continue;
     batch.requests_acknowledgement = commands::is_keyword(command->arguments[0], "replconf");
-    translation = translate_command(command->arguments, database, checkpoint.selected_database);
+    translation =
+        translate_command(command->arguments, options.database, checkpoint.selected_database);
+    if (translation && translation->drops_producer_state && !options.may_drop_producer_state) {
+      translation = make_error(ErrorCode::kInvalidArgument, "stream {:?} {}",
+                               command->arguments[1].substr(0, 200), transfer::kProducerStateError);
+    }
     if (!translation || !translation->reload_cause.empty()) return batch;
     batch.changes_libraries |= translation->changes_libraries;
     batch.write_count += translation->requests.empty() ? 0 : 1;
@@ -288,7 +293,7 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     KEELKV_RETURN_IF_ERROR(
         link.read_stream(reader.get_buffer(), /*should_wait=*/!has_queued_checkpoint));
     const std::int64_t batch_offset = checkpoint.offset;
-    KEELKV_ASSIGN_OR_RETURN(Batch batch, read_batch(reader, options_.database, checkpoint));
+    KEELKV_ASSIGN_OR_RETURN(Batch batch, read_batch(reader, options_, checkpoint));
     Result<Translation>& translation = batch.last_translation;
     if (batch.changes_libraries) ++counters_.library_change_count;
     const bool is_check_due = next_check_time == MonotonicTime::min() ||

@@ -17,6 +17,7 @@ transfer::ParallelReadOptions make_read_options(const Options& options, std::siz
           .thread_count = thread_count,
           // The slots that the source is importing are not among those of the writer.
           .allows_slot_imports = true,
+          .may_drop_producer_state = options.may_drop_producer_state,
           // copy_libraries() transfers the libraries.
           .process_library = [](std::string_view) { return Status(); },
           .report_batch = [](std::size_t) {}};

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/types.h"
 #include "commands/argument_parsing.h"
 #include "commands/command_table.h"
 #include "migration/dialect.h"
+#include "rdb/dump_payload.h"
 #include "resp/numbers.h"
 
 namespace keelkv::migration {
@@ -77,6 +79,29 @@ Status append_write(const commands::CommandSpec& spec, Arguments arguments,
   return {};
 }
 
+// `converted` is the result of convert_dialect() for `arguments`.
+bool drops_producer_state(Arguments arguments, Arguments converted) {
+  if (is_keyword(arguments[0], "xadd")) {
+    const auto is_option = [](std::string_view text) {
+      return is_any_keyword(text, {"idmp", "idmpauto"});
+    };
+    return converted.size() < arguments.size() && std::ranges::count_if(converted, is_option) <
+                                                      std::ranges::count_if(arguments, is_option);
+  }
+  if (!is_any_keyword(arguments[0], {"restore", "restore-asking"}) || arguments.size() < 4)
+    return false;
+  const std::string_view payload = arguments[3];
+  if (!payload.starts_with(static_cast<char>(rdb::Type::kRedisStream4)) &&
+      !payload.starts_with(static_cast<char>(rdb::Type::kRedisStream5))) {
+    return false;
+  }
+  // The target reports an invalid payload.
+  const Result<rdb::PayloadContents> contents = rdb::open_payload(payload);
+  if (!contents) return false;
+  const Result<rdb::Value> value = rdb::restore_value(*contents, kGiB);
+  return value && rdb::get_producer_deadline(*value) > get_unix_milliseconds();
+}
+
 }  // namespace
 
 Result<Translation> translate_command(Arguments arguments, std::optional<std::uint64_t> database,
@@ -135,6 +160,7 @@ Result<Translation> translate_command(Arguments arguments, std::optional<std::ui
     key = converted[key_indexes.front()];
     const Status status = append_write(*spec, converted, key_indexes, translation);
     if (!status) return make_failure(status.error().message);
+    translation.drops_producer_state |= drops_producer_state(arguments, converted);
     key = arguments[1];
   }
   return translation;

@@ -14,6 +14,8 @@ struct Translation {
   // The command can store much more than its arguments, as ZUNIONSTORE does.
   bool has_large_result = false;
   bool changes_libraries = false;
+  // The requests lack IDMP producer state that the command has stored.
+  bool drops_producer_state = false;
   // Unless this is empty, only a new snapshot can reproduce the command, as for FLUSHALL.
   std::string reload_cause;
 };

@@ -157,21 +157,24 @@ void read_group(Decoder& decoder, Type type, store::StreamWriter& stream) {
 }
 
 // Redis's recent producer IDs, for the IDMP options of XADD, which KeelKV does not have.
-// Returns whether there was a producer.
-bool skip_producer_state(Decoder& decoder) {
-  decoder.read_length();
+// Returns the time at which the last of them expires, or 0 if there is none.
+UnixMilliseconds skip_producer_state(Decoder& decoder) {
+  constexpr std::uint64_t kMaxTime = std::uint64_t{1} << 52;
+  const std::uint64_t duration_ms = 1000 * std::min<std::uint64_t>(decoder.read_length(), kMaxTime);
+  std::uint64_t deadline = 0;
   decoder.read_length();
   const std::size_t producer_count = decoder.read_count();
   for (std::size_t index = 0; index < producer_count; ++index) {
     decoder.read_string();
     for (std::size_t count = decoder.read_count(); count > 0; --count) {
       decoder.read_string();
-      read_id(decoder);
+      deadline =
+          std::max(deadline, std::min(read_id(decoder).milliseconds, kMaxTime) + duration_ms);
     }
   }
   decoder.read_length();
   decoder.read_length();
-  return producer_count > 0;
+  return static_cast<UnixMilliseconds>(deadline);
 }
 
 // Builds nodes whose shared fields are those of their first entry.
@@ -297,8 +300,9 @@ StreamRecords read_stream(Decoder& decoder, Type type) {
   read_metadata(decoder, type, stream, last_id);
   for (std::size_t count = decoder.read_count(); count > 0; --count)
     read_group(decoder, type, stream);
-  const bool has_producers = type >= Type::kRedisStream4 && skip_producer_state(decoder);
-  return {std::move(records), has_producers};
+  const UnixMilliseconds producer_deadline =
+      type >= Type::kRedisStream4 ? skip_producer_state(decoder) : 0;
+  return {std::move(records), producer_deadline};
 }
 
 bool write_stream(Encoder& encoder, const store::StreamReader& stream) {

@@ -24,12 +24,18 @@ namespace keelkv::rdb {
 
 struct StreamRecords {
   store::SortedSet records;
-  // The encoding had IDs of idempotent producers, which `records` lacks.
-  bool has_dropped_producers = false;
+  // `records` lacks the encoding's IDs of idempotent producers. They expire at this time, which is
+  // 0 if there were none.
+  UnixMilliseconds producer_deadline = 0;
 };
 
 using Value = std::variant<std::string, store::List, store::Set, store::SortedSet, store::Hash,
                            StreamRecords>;
+
+inline UnixMilliseconds get_producer_deadline(const Value& value) {
+  const auto* stream = std::get_if<StreamRecords>(&value);
+  return stream != nullptr ? stream->producer_deadline : 0;
+}
 using ValueView = std::variant<std::string_view, const store::List*, const store::Set*,
                                const store::SortedSet*, const store::Hash*, store::StreamReader>;
 

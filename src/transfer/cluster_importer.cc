@@ -254,8 +254,7 @@ Status ClusterImporter::add_key(rdb::EncodedKey& key) {
                                    : Status();
   }
   KEELKV_RETURN_IF_ERROR(key.decode_value());
-  const auto* stream = std::get_if<rdb::StreamRecords>(key.value.get());
-  if (stream != nullptr && stream->has_dropped_producers) {
+  if (rdb::get_producer_deadline(*key.value) > get_unix_milliseconds()) {
     log_warning("stream {:?} loses its IDMP state, because KeelKV refuses XADD with IDMP",
                 key.name.substr(0, 200));
   }

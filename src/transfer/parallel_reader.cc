@@ -49,6 +49,12 @@ class PartReader final : public rdb::EncodedFileVisitor {
           key.database, key.name.substr(0, 200));
     }
     if (key.database != options_.database.value_or(0)) return {};
+    // A stream is always decoded.
+    if (key.value != nullptr && !options_.may_drop_producer_state &&
+        rdb::get_producer_deadline(*key.value) > get_unix_milliseconds()) {
+      return make_error(ErrorCode::kInvalidArgument, "stream {:?} {}", key.name.substr(0, 200),
+                        kProducerStateError);
+    }
     batch_bytes_ += key.name.size() + key.expanded_bytes;
     batch_.push_back(std::move(key));
     const bool is_full = batch_.size() >= kMaxBatchKeyCount || batch_bytes_ >= kMaxBatchBytes;

@@ -9,6 +9,10 @@
 
 namespace keelkv::transfer {
 
+inline constexpr std::string_view kProducerStateError =
+    "has IDMP producer state, which KeelKV cannot store; stop using IDMP and wait for the stream's "
+    "IDMP-DURATION, or pass --drop-producer-state";
+
 inline constexpr std::size_t kDefaultThreadCount = 8;
 
 struct ParallelReadOptions {
@@ -17,6 +21,8 @@ struct ParallelReadOptions {
   std::size_t thread_count = kDefaultThreadCount;
   // Accepts a file whose keys in the slots that its server was importing may be incomplete.
   bool allows_slot_imports = false;
+  // If this is false, a stream whose IDMP producer state has not expired is an error.
+  bool may_drop_producer_state = false;
   // Calls with the same `thread_index` never overlap.
   std::function<Status(std::size_t thread_index, std::span<rdb::EncodedKey> keys)> process_keys;
   // This runs on the calling thread, while no call of process_keys does.

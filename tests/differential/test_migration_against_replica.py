@@ -157,7 +157,9 @@ def compare_with_replica(start_cluster, start_standalone, start_migration):
         replica.follow_primary(source)
         cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment=environment)
         seeds = range(seed * history_count, (seed + 1) * history_count)
-        migration = start_migration(cluster, [source.address], "--database", 0)
+        migration = start_migration(
+            cluster, [source.address], "--database", 0, import_options=["--drop-producer-state"]
+        )
         migration.wait_until_following()
 
         run_histories(source, seeds[0::3], is_redis)

@@ -73,17 +73,23 @@ class Migration:
     """Runs the import in the background, and the other commands with the same addresses."""
 
     def __init__(
-        self, directory: Path, cluster: Target, source_addresses: Sequence[str], *options: object
+        self,
+        directory: Path,
+        cluster: Target,
+        source_addresses: Sequence[str],
+        *options: object,
+        import_options: Sequence[str] = (),
     ) -> None:
         directory.mkdir()
         self._directory = directory
+        self._import_options = ["--follow", "--spool-directory", directory, *import_options]
         self._target_arguments = ["--address", ",".join(cluster.seed_addresses)]
         self.arguments = [*self._target_arguments, "--source", ",".join(source_addresses), *options]
         self.start_import()
 
     def start_import(self, *options: object, crash_point: str = "") -> None:
         self.process = start_keelkv(
-            ["import", "--follow", "--spool-directory", self._directory, *self.arguments, *options],
+            ["import", *self._import_options, *self.arguments, *options],
             self._directory / "import.log",
             crash_point,
         )
