@@ -187,6 +187,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [digest-ignores-list-order.md](digest-ignores-list-order.md): The digest ignored the order of a list.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
+- [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
 - [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
@@ -220,7 +221,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
-- [import-drops-producer-state.md](import-drops-producer-state.md): An import drops the IDMP state of a stream.
+- [import-drops-producer-state.md](import-drops-producer-state.md): An import dropped the IDMP state of a stream.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.

@@ -14,13 +14,18 @@ The catalog is the only object that changes, and a PUT of unknown outcome was re
 ## Fix
 
 The catalog is written with `If-Match` on the version just read, or with `If-None-Match`. If the store refuses a
-condition that holds, the write is repeated without it. Numbered catalogs would need no such support, but release 0.3
-could not read them.
+condition that holds, the write is repeated without it.
+
+That first fix left a store unprotected that refuses or ignores conditions, which a model review pointed out. Each catalog is now
+also written as a numbered copy, whose name has its checksum, and a reader takes the highest number. Release 0.3 reads only `catalog`.
+It drops the number when it rewrites that, so a catalog without one overrules all copies.
+
+Writing a copy only after a request of unknown outcome would miss the last request of a killed backup.
 
 ## Tests
 
-The regression test `late_s3_put_reverts_catalog`.
+The regression tests `late_s3_put_reverts_catalog` and `late_unconditional_put_reverts_catalog`.
 
 ## Cost
 
-One more GET in each round. A store without conditional writes is not protected.
+Each round on S3 has five more requests: a GET, a PUT, a DELETE and two listings.

@@ -6,7 +6,7 @@
 
 **Cause.** The archive does not show when they were sent, and either choice can be wrong ([backup-restorable-times.md](backup-restorable-times.md)).
 
-**Fix.** The restore refuses before its first write, and prints the time that excludes them. `--allow-later-writes` includes them. Without `--time` they are included, because nothing was to be excluded. A timestamp up to 60 s before its object's window counts as right: a stalled primary delivers such entries, and a refusal would follow every stall.
+**Fix.** The restore refuses before its first write, and prints the time that excludes them. `--allow-later-writes` includes them. Without `--time` they are included, because nothing was to be excluded. A timestamp up to 60 s before its object's window counts as right: a stalled primary delivers such entries, and a refusal would follow every stall. [disputed-entry-time.md](disputed-entry-time.md) covers the wrong ones among those.
 
 **Test.** `test_time_that_may_precede_a_write_with_a_wrong_timestamp_is_refused`. The model test passes the option for its seeds with wrong timestamps, for which it has always accepted later writes.
 

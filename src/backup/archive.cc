@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/injection.h"
+#include "base/logging.h"
 #include "base/parallel.h"
 
 namespace keelkv::backup {
@@ -18,6 +19,7 @@ namespace {
 
 constexpr std::string_view kMagic = "KEELBKUP";
 constexpr const char* kCatalogName = "catalog";
+constexpr const char* kCatalogCopyDirectory = "numbered-catalogs/";
 constexpr std::size_t kFieldDigitCount = 20;
 constexpr std::size_t kSnapshotObjectBytes = 16 * kMiB;
 constexpr std::size_t kConcurrentUploadCount = 4;
@@ -105,6 +107,49 @@ std::optional<Integer> parse_name_field(std::string_view name, std::size_t field
   Integer value = 0;
   if (std::from_chars(name.data() + offset, end, value).ptr != end) return std::nullopt;
   return value;
+}
+
+std::uint64_t get_copy_number(std::string_view name) {
+  return parse_name_field<std::uint64_t>(name, 0).value_or(0);
+}
+
+// Replaces `catalog` with its newest intact copy, if a late write has reverted it. Returns false if
+// a backup has deleted a copy meanwhile, which it does only after it has written a newer one.
+Result<bool> adopt_newest_copy(ObjectStore& store, Catalog& catalog) {
+  KEELKV_ASSIGN_OR_RETURN(const auto names, store.list_objects(kCatalogCopyDirectory));
+  const std::uint64_t stored_number = catalog.copy_number;
+  for (const std::string& name : names) {
+    if (get_copy_number(name) <= stored_number) continue;
+    const Result<std::string> payload = read_payload(store, name);
+    if (!payload && payload.error().code == ErrorCode::kNotFound) return false;
+    if (!payload && !is_damage(payload.error())) return std::unexpected(payload.error());
+    if (!payload) {
+      log_warning("a newer copy of the catalog is ignored: {}", payload.error().message);
+      continue;
+    }
+    KEELKV_ASSIGN_OR_RETURN(Catalog copy, decode<Catalog>(*payload));
+    // A copy whose own write was late shares its number with a later one.
+    if (std::pair(copy.copy_number, copy.complete_until) >
+        std::pair(catalog.copy_number, catalog.complete_until)) {
+      catalog = std::move(copy);
+    }
+  }
+  return true;
+}
+
+// A catalog without a number is the newest one, because release 0.3 writes no copies.
+Result<Catalog> find_newest_catalog(ObjectStore& store, Catalog catalog) {
+  constexpr int kMaxAttemptCount = 16;
+  if (catalog.copy_number == 0) return catalog;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    KEELKV_ASSIGN_OR_RETURN(const bool is_newest, adopt_newest_copy(store, catalog));
+    if (is_newest) break;
+    // The backup has also replaced the catalog since.
+    KEELKV_ASSIGN_OR_RETURN(const std::string payload, read_payload(store, kCatalogName));
+    KEELKV_ASSIGN_OR_RETURN(Catalog current, decode<Catalog>(payload));
+    if (current.copy_number > catalog.copy_number) catalog = std::move(current);
+  }
+  return catalog;
 }
 
 // Fills `archived.locations`, and returns the section indexes of each object. An object has the
@@ -223,7 +268,10 @@ Result<Catalog> Archive::read_catalog() {
     return make_error(object.error().code, "cannot read the archive's catalog: {}",
                       object.error().message);
   }
-  if (object->format_version > 1) return decode<Catalog>(object->payload);
+  if (object->format_version > 1) {
+    KEELKV_ASSIGN_OR_RETURN(Catalog stored, decode<Catalog>(object->payload));
+    return find_newest_catalog(*store_, std::move(stored));
+  }
   Result<Catalog> catalog = convert_version1_catalog(*this, object->payload);
   // kNotFound would say that the archive is empty.
   if (!catalog && is_damage(catalog.error())) catalog.error().code = ErrorCode::kCorruption;
@@ -231,7 +279,26 @@ Result<Catalog> Archive::read_catalog() {
 }
 
 Status Archive::write_catalog(const Catalog& catalog) {
-  return write_object(*store_, kCatalogName, encode(catalog), Compression::kZstd);
+  Catalog numbered = catalog;
+  numbered.copy_number = 0;
+  if (!store_->may_complete_writes_late())
+    return write_object(*store_, kCatalogName, encode(numbered), Compression::kZstd);
+
+  // A store may ignore the condition of a write, but no late write changes the contents of a copy.
+  KEELKV_ASSIGN_OR_RETURN(const auto older_names, store_->list_objects(kCatalogCopyDirectory));
+  for (const std::string& name : older_names)
+    numbered.copy_number = std::max(numbered.copy_number, get_copy_number(name));
+  ++numbered.copy_number;
+  const std::string payload = encode(numbered);
+  const std::string copy_name = fmt::format("{}{:020}-{:016x}", kCatalogCopyDirectory,
+                                            numbered.copy_number, compute_checksum(payload));
+  KEELKV_RETURN_IF_ERROR(write_object(*store_, copy_name, payload, Compression::kZstd));
+  KEELKV_RETURN_IF_ERROR(write_object(*store_, kCatalogName, payload, Compression::kZstd));
+  for (const std::string& name : older_names) {
+    // An old copy is harmless, and the next call tries again.
+    if (!store_->delete_object(name)) break;
+  }
+  return {};
 }
 
 Result<bool> Archive::has_shard_objects() { return store_->has_object_with_prefix("shard-"); }

@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "control/map_snapshots.h"
+#include "log/protocol/entry_time.h"
 
 namespace keelkv::backup {
 namespace {
@@ -292,7 +293,7 @@ Status Archiver::follow_system_log(const LogExtents& extents) {
        !reader.is_at_end();) {
     KEELKV_ASSIGN_OR_RETURN(const std::string entries, reader.read_entries());
     for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
-      if (!map_.is_initialized()) creation_time_ = entry->header.timestamp;
+      if (!map_.is_initialized()) creation_time_ = log::get_entry_time(entry->header);
       KEELKV_RETURN_IF_ERROR(apply_system_entry(*entry, map_));
       map_position_ = entry->get_end();
     }

@@ -77,6 +77,8 @@ struct Catalog {
   // No log object of format version 1 has an entry that was written after this time.
   UnixMilliseconds version1_end_time = 0;
   std::map<ShardId, ShardArchive> shards;
+  // This is the number of the catalog's copy, or 0 if it has none. Archive maintains it.
+  std::uint64_t copy_number = 0;
 };
 
 // Both ends are inclusive.

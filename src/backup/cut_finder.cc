@@ -27,6 +27,12 @@ void CutFinder::add_entry(Lsn last_lsn, UnixMilliseconds timestamp, TimeRange wi
   }
 }
 
+void CutFinder::add_disputed_entry(Lsn last_lsn, UnixMilliseconds min_time) {
+  if (min_time >= time_ && !lsn_before_late_disputed_entry_)
+    lsn_before_late_disputed_entry_ = last_lsn_;
+  last_lsn_ = last_lsn;
+}
+
 bool CutFinder::discard_later_groups(std::int64_t bucket, UnixMilliseconds earliest_time) {
   const auto first_later = std::ranges::upper_bound(groups_, bucket, {}, &Group::bucket);
   const std::int64_t previous_bucket = first_later == groups_.begin()
@@ -51,6 +57,8 @@ CutFinder::Cut CutFinder::get_cut() const {
       break;
     }
   }
+  if (lsn_before_late_disputed_entry_)
+    cut.lsn = std::clamp(*lsn_before_late_disputed_entry_, cut.certain_lsn, cut.lsn);
   // No time remains in which the following entries could have been acknowledged.
   if (cut.certain_lsn != base_lsn_ && cut.certain_until == time_) cut.lsn = cut.certain_lsn;
   return cut;

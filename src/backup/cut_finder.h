@@ -30,6 +30,8 @@ class CutFinder {
 
   // Call it for consecutive entries. See LogObject for `window`.
   void add_entry(Lsn last_lsn, UnixMilliseconds timestamp, TimeRange window);
+  // Works like add_entry(), for an entry that was written at `min_time` or at any later time.
+  void add_disputed_entry(Lsn last_lsn, UnixMilliseconds min_time);
 
   Cut get_cut() const;
 
@@ -52,6 +54,8 @@ class CutFinder {
   const Lsn base_lsn_;
   const UnixMilliseconds base_time_;
   Lsn last_lsn_;
+  // This is the LSN that precedes the first disputed entry that is certainly too late.
+  std::optional<Lsn> lsn_before_late_disputed_entry_;
   std::vector<Group> groups_;  // Their buckets never decrease.
 };
 

@@ -6,6 +6,7 @@
 #include "backup/timestamps.h"
 #include "backup/verifier.h"
 #include "base/logging.h"
+#include "log/protocol/entry_time.h"
 
 namespace keelkv::backup {
 namespace {
@@ -86,8 +87,8 @@ class HistoryReader {
       const TimeRange window = object.get_window(catalog_);
       const bool is_plausible =
           TimeRange{window.earliest - kClockToleranceMs, window.latest + kClockToleranceMs}
-              .contains(entry.header.timestamp);
-      time = std::max(time, is_plausible ? entry.header.timestamp : window.earliest);
+              .contains(log::get_entry_time(entry.header));
+      time = std::max(time, is_plausible ? log::get_entry_time(entry.header) : window.earliest);
       Status status;
       entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
         if (status) status = add_changes(plan.shard, time, decoder, record);

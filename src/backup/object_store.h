@@ -24,6 +24,9 @@ class ObjectStore {
     return put_object(name, bytes);
   }
 
+  // Returns whether a write can take effect after its call has returned, or its process has ended.
+  virtual bool may_complete_writes_late() const { return false; }
+
   // Returns whether the name of any object starts with `prefix`, which has no '/'.
   virtual Result<bool> has_object_with_prefix(const std::string& prefix) = 0;
 

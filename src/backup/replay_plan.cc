@@ -6,6 +6,7 @@
 #include "backup/timestamps.h"
 #include "base/logging.h"
 #include "base/parallel.h"
+#include "log/protocol/entry_time.h"
 #include "shard/divergence_monitor.h"
 #include "shard/receipt.h"
 
@@ -62,7 +63,8 @@ Status check_coverage(ShardId shard, const LogCoverage& coverage) {
 // right, because a stall or a partition delays an entry on its way to the log.
 bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
   constexpr UnixMilliseconds kMaxDelayMs = 60'000;
-  if (TimeRange{window.earliest - kMaxDelayMs, window.earliest}.contains(entry.header.timestamp))
+  if (!log::is_time_disputed(entry.header) &&
+      TimeRange{window.earliest - kMaxDelayMs, window.earliest}.contains(entry.header.timestamp))
     return false;
   bool has_write = false;
   entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
@@ -95,7 +97,12 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
   KEELKV_RETURN_IF_ERROR(visit_entries(
       archive, plan.shard, plan.objects, min_lsn, max_lsn,
       [&](const log::EntryView& entry, const LogObject& object) {
-        finder.add_entry(entry.get_last_lsn(), entry.header.timestamp, object.get_window(catalog));
+        if (log::is_time_disputed(entry.header)) {
+          finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
+        } else {
+          finder.add_entry(entry.get_last_lsn(), entry.header.timestamp,
+                           object.get_window(catalog));
+        }
         return Status();
       }));
   const CutFinder::Cut cut = finder.get_cut();

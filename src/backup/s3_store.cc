@@ -94,6 +94,8 @@ class S3Store final : public ObjectStore {
                       name);
   }
 
+  bool may_complete_writes_late() const override { return true; }
+
   Result<bool> has_object_with_prefix(const std::string& prefix) override {
     std::vector<std::string> names;
     std::string token;

@@ -1,6 +1,7 @@
 #include "shard/entry_replayer.h"
 
 #include "base/injection.h"
+#include "log/protocol/entry_time.h"
 #include "store/key_prefetcher.h"
 
 namespace keelkv::shard {
@@ -61,8 +62,8 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
     if (!status || !slow_records.empty()) return;
     next_lsn = lsn + 1;
     if (receipt && receipt_listener_ != nullptr)
-      receipt_listener_->handle_receipt(*receipt,
-                                        {lsn, entry.header.timestamp, apply_earlier_records});
+      receipt_listener_->handle_receipt(
+          *receipt, {lsn, log::get_entry_time(entry.header), apply_earlier_records});
     if (is_digest_record(record)) [[unlikely]] {
       status = divergence_.check_digest(record, entry.header.epoch, lsn, database);
     } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {

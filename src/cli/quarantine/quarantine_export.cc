@@ -5,6 +5,7 @@
 #include "backup/timestamps.h"
 #include "cli/quarantine/effect_json.h"
 #include "io/output_file.h"
+#include "log/protocol/entry_time.h"
 #include "shard/receipt.h"
 #include "shard/snapshot_format.h"
 
@@ -52,7 +53,7 @@ std::string format_entry(ShardId shard, const log::EntryView& entry, Lsn commit_
         format_line({{"shard", describe_shard(shard)},
                      {"epoch", entry.header.epoch},
                      {"lsn", lsn},
-                     {"time", backup::format_timestamp(entry.header.timestamp)},
+                     {"time", backup::format_timestamp(log::get_entry_time(entry.header))},
                      {"is_known_committed", lsn <= commit_lsn}},
                     shard, shard == kSystemShardId ? record : shard::strip_forwarding_data(record));
   });

@@ -91,7 +91,11 @@ void Replicator::seal_entry() {
   if (buffer_.get_open_entry_bytes() == 0) return;
   const Environment& environment = context_.get_environment();
   const MonotonicTime now = environment.get_time();
-  buffer_.seal_entry(epoch_, clock_.compute_time(now, environment.get_unix_time()).now_ms);
+  const UnixMilliseconds wall_time = environment.get_unix_time();
+  const ShardTime time = clock_.compute_time(now, wall_time);
+  const bool is_disputed = context_.get_cluster_version() >= ClusterVersion::k3 &&
+                           clock_.find_disputing_time(time, now, wall_time).has_value();
+  buffer_.seal_entry(epoch_, is_disputed ? -time.now_ms : time.now_ms);
 }
 
 Lsn Replicator::get_offerable_lsn() const {

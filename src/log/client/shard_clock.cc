@@ -17,6 +17,8 @@ constexpr std::int64_t kToleranceMs = 2;
 // The later of two clocks counts only if they differ by at most this. It bounds the time by which a
 // wrong clock extends a lifetime.
 constexpr std::int64_t kMaxUnsettledOffsetMs = 1000;
+// A restore treats clocks that differ by at most this as right.
+constexpr std::int64_t kMaxUndisputedOffsetMs = 250;
 // A primary has been replaced this long after its lease has ended.
 constexpr Duration kMaxElectionDuration = 700ms;
 
@@ -162,6 +164,19 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
   if (has_recent_votes) time.confirmed_ms = std::min(reported.get_time(), time.now_ms);
   if (reach_injection_point("bug_expire_by_extrapolated_time")) time.confirmed_ms = time.now_ms;
   return time;
+}
+
+std::optional<UnixMilliseconds> ShardClock::find_disputing_time(const ShardTime& time,
+                                                                MonotonicTime now,
+                                                                UnixMilliseconds wall_time) const {
+  if (time.is_known) return std::nullopt;
+  Votes votes = collect_votes(now - kMaxSampleAge);
+  if (votes.empty()) votes = collect_votes(MonotonicTime::min());
+  SecondLatest lower_bound;
+  for (const WallClockSample* vote : votes) lower_bound.add_time(vote->get_lower_bound(now));
+  const UnixMilliseconds later_time = std::max(wall_time, lower_bound.get_time());
+  return later_time > time.now_ms + kMaxUndisputedOffsetMs ? std::optional(later_time)
+                                                           : std::nullopt;
 }
 
 std::optional<ShardClock::Offsets> ShardClock::compute_offsets(MonotonicTime now,

@@ -65,6 +65,10 @@ class ShardClock {
 
   // `wall_time` is a reading of the local wall clock.
   ShardTime compute_time(MonotonicTime now, UnixMilliseconds wall_time) const;
+  // While `time`, a result of compute_time(), is unknown because two clocks disagree, it follows
+  // the earlier one. This returns the later one, or nothing if there is no such disagreement.
+  std::optional<UnixMilliseconds> find_disputing_time(const ShardTime& time, MonotonicTime now,
+                                                      UnixMilliseconds wall_time) const;
   // Returns nothing with fewer than three clocks, which cannot tell which one is wrong.
   std::optional<Offsets> compute_offsets(MonotonicTime now, UnixMilliseconds wall_time) const;
 

@@ -76,6 +76,15 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
   step_job_.schedule(io::BackgroundGroup::kScan);
 }
 
+// An archive offers the snapshot for the times after this, so of two clocks the later one counts.
+UnixMilliseconds SnapshotJob::read_cut_time() const {
+  const log::ShardClock& clock = shard_.get_log_session().get_clock();
+  const MonotonicTime now = MonotonicClock::now();
+  const UnixMilliseconds wall_time = get_unix_milliseconds();
+  const log::ShardTime time = clock.compute_time(now, wall_time);
+  return clock.find_disputing_time(time, now, wall_time).value_or(time.now_ms);
+}
+
 void SnapshotJob::resume() {
   // The other thread's writes call `writer_`.
   if (shard_.is_offloaded()) return poll_timer_.start_after(kOffloadPollInterval);

@@ -29,6 +29,7 @@ class SnapshotJob {
   MonotonicTime get_start_time() const { return start_time_; }
 
  private:
+  UnixMilliseconds read_cut_time() const;
   void resume();
   Status check_cut();
   Status reserve_queue_memory();
@@ -38,7 +39,7 @@ class SnapshotJob {
   shard::Shard& shard_;
   const Callback callback_;
   const MonotonicTime start_time_ = MonotonicClock::now();
-  const UnixMilliseconds timestamp_ = shard_.read_unix_time();
+  const UnixMilliseconds timestamp_ = read_cut_time();
   const log::Position position_;
   const Epoch epoch_at_cut_;
   const bool is_cut_confirmed_;

@@ -18,7 +18,8 @@ class S3Mock:
     may block.
     """
 
-    def __init__(self):
+    def __init__(self, has_conditional_writes=True):
+        self.has_conditional_writes = has_conditional_writes
         self.objects, self.lock = {}, threading.Lock()
         self.before_request = lambda method, name: None
         mock = self
@@ -63,6 +64,7 @@ class S3Mock:
     def execute_request(self, method, name, query, headers, body):
         stored = self.objects.get(name)
         if method == "PUT":
+            headers = headers if self.has_conditional_writes else {}
             if (headers.get("If-None-Match") and stored is not None) or (
                 headers.get("If-Match")
                 and (stored is None or headers["If-Match"] != compute_etag(stored))

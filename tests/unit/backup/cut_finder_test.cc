@@ -32,6 +32,15 @@ TEST(CutFinderTest, EntryOutsideTheWindowIsIncludedAndCanBeExcluded) {
   EXPECT_EQ(find_cut(offsets, cut.certain_until - kStartTime).lsn, 1U);
 }
 
+TEST(CutFinderTest, DisputedEntryIsUncertainUnlessBothClocksMakeItLate) {
+  CutFinder finder(kStartTime + 5000, 0, kStartTime);
+  finder.add_entry(1, kStartTime + 10, {0, kStartTime + kHourMs});
+  finder.add_disputed_entry(2, kStartTime + 4000);
+  finder.add_disputed_entry(3, kStartTime + 5000);
+  EXPECT_EQ(finder.get_cut().certain_lsn, 1U);
+  EXPECT_EQ(finder.get_cut().lsn, 2U);
+}
+
 // Outside the period of the wrong clock, the cut is exact. Inside it, the cut loses nothing.
 TEST(CutFinderTest, PeriodWithAWrongClockLosesNothing) {
   for (std::uint64_t seed = 1; seed <= 500; ++seed) {

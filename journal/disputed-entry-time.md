@@ -1,0 +1,17 @@
+# A restore trusted the earlier of two clocks
+
+**Found by** a model review of [restore-includes-later-writes.md](restore-includes-later-writes.md), and then reproduced.
+
+**Symptom.** Each site was one machine, one site was down, and another's clock was 30 s behind. `restore --time` included a deletion that was sent after that time, with exit status 0.
+
+**Cause.** The primary knew that its time was unknown, and refused requests that needed it. But it stamped the other writes with the earlier clock, like any other entry.
+To the restore they looked like entries that a stall had delayed. With a smaller error they lay inside their object's window, and looked right.
+
+**Fix.** From cluster version 3 on, such an entry has a negated timestamp. The restore uses it only as a lower bound, and refuses a time that the entry may follow.
+A snapshot from that period gets the later clock's time, because an archive offers it for the times after its timestamp.
+
+**Rejected without building it.** Dropping the restore's allowance of 60 s would refuse times after every stall, and still miss an error inside the window.
+
+**Tests.** `backup/disputed_time_restores_later_write` and `CutFinderTest.DisputedEntryIsUncertainUnlessBothClocksMakeItLate`.
+
+**Cost.** A time within such a period needs `--allow-later-writes`, also if the earlier clock was the right one.

@@ -1,0 +1,57 @@
+"""A restore has no write that was sent after its time, also if one of two clocks is behind.
+
+1. Each site is one machine with a data node and a log node. One site is down. A key is archived.
+2. The primary's machine gets a clock that is 30 s behind. In the control, it stays right.
+3. A client deletes the key. Then the clock is corrected, and the third site returns.
+4. A restore to the time before the deletion must have the key, or name an earlier time that has it.
+"""
+
+import re
+
+from regression.backup.backup_helpers import Archive, create_router, format_time, mark_time
+from regression.documented.cluster_helpers import (
+    Clocks,
+    SmallCluster,
+    call_checked,
+    get_site,
+    leave_two_machines,
+)
+from regression.scenario import IS_CONTROL, ErrorReply, run_keelkv, run_main, wait_until
+
+
+def check_archive(archive, time_text):
+    result = run_keelkv("restore", *archive.options, "--check", "--time", time_text, check=False)
+    return (result.stdout or result.stderr).strip()
+
+
+def main():
+    with Clocks() as clocks, SmallCluster(1, "log.lease_duration=1s") as cluster, Archive(
+        cluster
+    ) as archive:
+        primary, _, failed_site = leave_two_machines(cluster)
+        router = create_router(cluster)
+        call_checked(router, "SET", "key", 1)
+        archive.run_backup_once()
+        slow_site = get_site(primary["node"])
+        slow_nodes = (f"log-{slow_site}1", f"data-{slow_site}1")
+        if not IS_CONTROL:
+            clocks.set_wall_offset(-30, *slow_nodes)
+            probe = ("SET", "missing", 1, "XX", "EX", 3600)
+            wait_until(
+                lambda: isinstance(router.call(*probe, deadline_s=2), ErrorReply),
+                60,
+                "the shard's time to be unknown",
+            )
+        restore_time = format_time(mark_time())
+        call_checked(router, "DEL", "key")
+        clocks.set_wall_offset(0, *slow_nodes)
+        cluster.run_local("start", failed_site)
+        cluster.wait_until_healthy()
+        archive.run_backup_once()
+        output = check_archive(archive, restore_time)
+        if refusal := re.search(r"exclude them with --time (\S+),", output):
+            output = check_archive(archive, refusal[1])
+    return output.startswith("The archive has 1 keys"), f"expected 1 key; got: {output}"
+
+
+run_main(main)
