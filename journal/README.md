@@ -210,6 +210,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
+- [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
 - [fork-omits-watermark.md](fork-omits-watermark.md): A large command expired one of two keys on replicas.
 - [forwarding-between-releases.md](forwarding-between-releases.md): Bug: a gateway and a primary of different releases could not communicate.
@@ -261,6 +262,8 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
 - [redirected-tracking-loses-read.md](redirected-tracking-loses-read.md): A read of a client that tracks with REDIRECT lost its registration.
+- [recovered-map-has-other-shards.md](recovered-map-has-other-shards.md): A recovered map lacked an added shard, or listed a removed one.
+- [recovered-source-serves-early.md](recovered-source-serves-early.md): A recovered shard served moved slots while their owner was loading.
 - [redirection-loop-on-reused-port.md](redirection-loop-on-reused-port.md): Bug: a site client was redirected to its own connection without end.
 - [redis-py-cache-hangs.md](redis-py-cache-hangs.md): Bug: redis-py with its cache hung after one MOVED.
 - [redis-py-forgets-seeds.md](redis-py-forgets-seeds.md): redis-py does not leave a site whose only data node is down (open).
@@ -292,6 +295,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [scan-on-reused-port.md](scan-on-reused-port.md): Bug: a SCAN continued on another shard.
 - [script-caches-exceed-memory.md](script-caches-exceed-memory.md): Bug: compiled scripts on replicas made writes fail.
 - [script-message-overtakes-write.md](script-message-overtakes-write.md): Bug: a script's message overtook an earlier write of its connection.
+- [second-recovery-ignores-returned-log.md](second-recovery-ignores-returned-log.md): A second forced recovery ignored the only intact log.
 - [self-connection.md](self-connection.md): A connection to a stopped node reached itself.
 - [shard-channel-redirection-loop.md](shard-channel-redirection-loop.md): Bug: gateways redirected a shard channel to each other.
 - [single-data-site.md](single-data-site.md): `init` crashed with data nodes in one site.

@@ -31,11 +31,7 @@ Ownership is in each shard's log, and the controller compared it with the map on
 
 Setting ownership from the map alone was rejected, because the map lags and can be rolled back.
 
-## What remains
-
-If the recovered map lists a shard whose log has been deleted, `force-recover` times out waiting for it, and the others need `--shard`.
-The repair waits for that shard too, so the slots that no other shard owns stay unserved: `log/removed_shard_blocks_slot_repair`, an expected failure. No fix has been tried. One would let the command erase such a shard from the map.
-Unlike the plain command, `--shard` does not wait for a target that is still loading, and the source can serve the moved slots until it has loaded.
+Later fixes cover [a target that is still loading](recovered-source-serves-early.md) and [added or removed shards](recovered-map-has-other-shards.md).
 
 ## Cost
 

@@ -196,15 +196,38 @@ Status take_snapshot(ControlNode& node, const AdminCall& call) {
   return {};
 }
 
+// Returns whether `copy` is stuck at a corrupt entry, and has yet to count as loaded. Fails unless
+// the request leaves out the member with that entry, and so accepts the loss of the later ones.
+Result<bool> check_unreadable_members(const CopyStatus& copy, const AdminCall& call) {
+  bool is_stuck = false;
+  for (const log::MemberStatus& member : copy.log_members) {
+    if (!member.is_unreadable) continue;
+    is_stuck = copy.role == CopyRole::kLoading;
+    if (std::ranges::count(call.arguments, member.node.name) == 0) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "shard {} was not recovered: the log on {} is unreadable after LSN {}. "
+                      "Restore a backup, or repeat the command to continue from that LSN",
+                      call.arguments[0], member.node.name, copy.commit_lsn);
+  }
+  return is_stuck;
+}
+
 Status force_recover(ControlNode& node, const AdminCall& call) {
   ShardId id = kSystemShardId;
   if (!boost::iequals(call.arguments[0], "system")) {
-    KEELKV_ASSIGN_OR_RETURN(const ShardRecord* shard,
-                            find_shard(node.get_map(), call.arguments[0]));
-    id = shard->id;
+    const ClusterMap& map = node.get_map();
+    KEELKV_ASSIGN_OR_RETURN(id, parse_number(call.arguments[0]));
+    const bool is_unknown = list_unknown_logs(map, node.get_view()).contains(id);
+    if (!is_unknown) KEELKV_RETURN_IF_ERROR(find_shard(map, call.arguments[0]));
     if (!node.is_map_confirmed()) {
       return make_error(ErrorCode::kUnavailable,
                         "this node cannot confirm its users; recover the system shard first");
+    }
+    if (is_unknown || is_log_deleted(map, node.get_view(), id)) {
+      // A controller of an older release could not decode the request, and so not refuse it.
+      MapEditor editor(map);
+      KEELKV_RETURN_IF_ERROR(abandon_shard(editor, node.get_view(), id));
+      return submit_request(node, AbandonShard{id}, call);
     }
   }
   const ClusterView& view = node.get_view();
@@ -220,6 +243,7 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
                       copy->node);
   }
   if (id != kSystemShardId) KEELKV_RETURN_IF_ERROR(check_slot_recipients(node.get_map(), view, id));
+  KEELKV_ASSIGN_OR_RETURN(const bool is_stuck, check_unreadable_members(*copy->status, call));
   // A forced election adopts the most recent log or snapshot, and every copy beyond it rebuilds.
   const std::optional<LocatedCopy> replica = view.find_unsaved_replica(id);
   const CopyCommand command =
@@ -228,7 +252,8 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
                             ForceRecover{{call.arguments.begin() + 1, call.arguments.end()}}};
   node.send_command(command);
   call.reply(
-      nlohmann::json{{"node", command.node}, {"is_saving_replica", replica.has_value()}}.dump());
+      nlohmann::json{{"node", command.node}, {"is_saving_replica", replica.has_value() || is_stuck}}
+          .dump());
   return {};
 }
 

@@ -105,11 +105,16 @@ class Diagnosis {
   }
 
   void check_slot_owners() {
+    if (list_unverified_slots(state_.map, view_).all() && state_.map.shards.size() > 1) {
+      add_problem("the shards that were recovered by force serve no keys yet",
+                  "recover the other shards or wait for them, because slots may have moved there");
+    }
     // During a resharding, the map and the primaries' reports are not from the same moment.
     if (is_resharding(state_.map)) return;
     for (const ShardId id : list_unknown_logs(state_.map, view_)) {
       add_shard_problem(id, "a log node stores its log, but the cluster map does not know it",
-                        "if a forced recovery has lost the shard, restore a backup");
+                        "if a forced recovery has lost the shard, restore a backup, or quarantine "
+                        "its log with `keelkv cluster force-recover --shard`");
     }
     for (const ShardId id : list_shards_with_wrong_slots(state_.map, view_)) {
       add_shard_problem(id, "its slots differ from those in the cluster map",
@@ -235,6 +240,11 @@ class Diagnosis {
     if (shard.state == ShardState::kCreating) {
       return add_shard_problem(shard.id, "the log is not created yet",
                                "creation needs the log node of every site; start them");
+    }
+    if (is_log_deleted(state_.map, view_, shard.id)) {
+      return add_shard_problem(shard.id, "no primary, and none of its log nodes has its log",
+                               "if a resharding has removed it, erase it with `keelkv cluster "
+                               "force-recover --shard`; otherwise restore a backup");
     }
     for (const CopyRecord& copy : shard.copies) {
       if (view_.get_node(copy.node).is_reachable &&

@@ -45,6 +45,11 @@ struct StartRebalancing {};
 
 struct FinalizeUpgrade {};
 
+// Gives up a shard that has lost either its log or its record in the map. It needs version 3.
+struct AbandonShard {
+  ShardId id = 0;
+};
+
 enum class SharedEditKind : std::uint8_t { kSetUser, kDeleteUsers, kSetParameters };
 
 // Represents a change of users or settings, whose arguments only the SharedStatePolicy interprets.
@@ -55,7 +60,7 @@ struct EditSharedState {
 
 using MapRequest =
     std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount, SetPreferredNodes,
-                 StartRebalancing, EditSharedState, FinalizeUpgrade>;
+                 StartRebalancing, EditSharedState, FinalizeUpgrade, AbandonShard>;
 
 // Represents the client on whose behalf a node makes a request.
 struct Requester {

@@ -56,6 +56,7 @@ Json describe_log_members(const ClusterView& view, ShardId shard_id) {
     members.push_back({{"node", member.node.name},
                        {"health", get_health_name(member.health)},
                        {"is_excluded", member.is_excluded},
+                       {"is_unreadable", member.is_unreadable},
                        {"last_lsn", member.end.lsn},
                        {"snapshot_lsn", member.snapshot_lsn}});
   }
@@ -111,6 +112,7 @@ Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
   json["preferred_node"] = shard.preferred_node;
   json["log_members"] = describe_log_members(state.view, shard.id);
   json["needs_forced_recovery"] = needs_forced_recovery(state, shard.id);
+  json["is_log_deleted"] = is_log_deleted(state.map, state.view, shard.id);
   json["slot_count"] = count_slots(shard.slots);
   json["slots"] = Json::array();
   for (const SlotRange& range : shard.slots) json["slots"].push_back({range.first, range.last});
@@ -137,6 +139,8 @@ Json describe_cluster(const ClusterState& state) {
           {"reported_by", state.reporting_node},
           {"is_initialized", map.is_initialized()},
           {"has_unverified_slots", has_unverified_slots(state.map)},
+          {"unknown_logs",
+           map.is_initialized() ? list_unknown_logs(map, state.view) : std::set<ShardId>()},
           {"is_map_confirmed", state.is_map_confirmed},
           {"version", get_version_number(map.get_version())},
           {"newest_version", get_version_number(kNewestClusterVersion)},

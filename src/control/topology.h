@@ -101,6 +101,7 @@ struct Topology {
   // `moving_slots`.
   std::uint64_t next_move_id = 0;
   SlotSet moving_slots;
+  SlotSet unverified_slots;          // See list_unverified_slots().
   std::vector<SiteView> site_views;  // This is empty below cluster version 2.
   std::vector<CopyAssignment> local_copies;
   std::vector<log::NodeAddress> log_nodes;   // LogClient::set_log_nodes() takes these nodes.

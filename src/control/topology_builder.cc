@@ -158,6 +158,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   }
   topology.next_move_id = map.cluster.next_move_id;
   topology.moving_slots = list_moving_slots(map);
+  topology.unverified_slots = list_unverified_slots(map, view);
   apply_unrecorded_moves(map, view, topology);
   topology.growing_shards = list_growing_shards(map);
   list_new_shards(map, view, topology);

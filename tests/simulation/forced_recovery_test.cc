@@ -20,6 +20,30 @@ class ForcedRecovery : public MutatedLogScenario {
     ASSERT_EQ(get_leader_name(), "");
   }
 
+  // Leaves only log-c1, with a corrupt entry, and restarts the copies. Returns where they stop.
+  log::Position corrupt_only_log() {
+    application_->allow_data_loss();
+    wipe_two_members();
+    get_log_node(kSiteC).kill();
+    log::SimulatedFileSystem disk = get_log_node(kSiteC).copy_disk();
+    const auto get_segment_size = [&disk](const std::string& name) {
+      return name.starts_with("segment-") ? disk.get_contents(name).size() : 0;
+    };
+    const std::string name = std::ranges::max(*disk.list_files(), {}, get_segment_size);
+    disk.flip_bit(name, get_segment_size(name) / 2);
+    get_log_node(kSiteC).restore_disk(disk);
+    get_log_node(kSiteC).start();
+    restart_data_nodes();
+    run_for(3s);
+    EXPECT_TRUE(get_session(kSiteA).get_status().members[kSiteC].is_unreadable);
+    return get_session(kSiteA).get_commit_position();
+  }
+
+  void save_replica(log::Position position) {
+    cluster_->publish_snapshot(get_data_node(kSiteA), kShardId,
+                               {position, encode(get_history().records[position.lsn].state)});
+  }
+
   void set_delay_of_intact_member(Duration delay) {
     cluster_->get_network().node_impairments["log-c1"] = {delay};
   }
@@ -96,6 +120,51 @@ TEST_P(ForcedRecovery, OutranksRepeatedRecoveriesOfMissingMember) {
   get_log_node(kSiteC).start();
   require(force_recovery() > discarded_epoch, "the last recovery has the highest epoch");
   restart_data_nodes();
+  get_log_node(kSiteA).start();
+}
+
+TEST_P(ForcedRecovery, ContinuesBeforeCorruptEntryOnceReplicaIsSaved) {
+  start_with_bug("bug_discard_only_readable_prefix");
+  const log::Position position = corrupt_only_log();
+  get_session(kSiteA).force_recover({});
+  run_for(2s);
+  require(get_log_node(kSiteC).find_log(kShardId)->get_contents().contains(position),
+          "log-c1 keeps its readable entries");
+  save_replica(position);
+  require(commits_within(5s), "the shard recovers");
+}
+
+TEST_P(ForcedRecovery, KeepsCorruptLogOfRequiredMember) {
+  start_with_bug("bug_discard_named_unreadable_log");
+  const log::Position position = corrupt_only_log();
+  get_session(kSiteA).force_recover({});
+  run_for(1s);
+  get_session(kSiteA).force_recover({"log-c1"});
+  save_replica(position);
+  require(!commits_within(15s), "the request expires without effect");
+  get_session(kSiteA).force_recover({});
+}
+
+TEST_P(ForcedRecovery, AdoptsLogThatUnfinishedRecoveryHasLeftOut) {
+  start_with_bug("bug_ignore_obsolete_log");
+  application_->set_workload_running(false);
+  run_for(100ms);
+  get_log_node(kSiteC).kill();
+  get_log_node(kSiteB).wipe_disk();
+  get_log_node(kSiteB).start();
+  cluster_->get_network().cut_path("log-a1", "log-b1");
+  run_for(10s);
+  get_session(kSiteA).force_recover({});
+  run_for(1s);
+  ASSERT_EQ(get_leader_name(), "");
+  get_log_node(kSiteA).kill();
+  restart_data_nodes();
+  get_log_node(kSiteC).start();
+  application_->set_workload_running(true);
+  run_for(3s);
+  get_session(kSiteC).force_recover({});
+  require(commits_within(5s), "the shard recovers");
+  cluster_->get_network().restore_path("log-a1", "log-b1");
   get_log_node(kSiteA).start();
 }
 

@@ -22,6 +22,8 @@ constexpr Duration kCancellationDelay = 2s;
 constexpr Duration kUnreachableTimeout = 60s;
 // A handover or a forced recovery takes well under a second, or does not happen.
 constexpr Duration kElectionTimeout = 30s;
+// A controller of release 0.3 never records a forced recovery.
+constexpr Duration kRecoveryRecordTimeout = 3s;
 constexpr Duration kSnapshotRetryInterval = 3s;
 constexpr std::size_t kMaxConcurrentSnapshots = 16;
 constexpr const char* kSystemShardName = "system";
@@ -44,6 +46,10 @@ const Json* find_element(const Json& array, const char* key, const Json& value) 
 }
 
 bool has_primary(const Json& shard) { return !shard.at("primary").is_null(); }
+
+bool is_log_deleted(const Json& shard) { return shard.value("is_log_deleted", false); }
+
+bool is_unreadable(const Json& member) { return member.value("is_unreadable", false); }
 
 // Returns the object that describes the log of the shard `name`, or nullptr.
 const Json* find_log_status(const Json& status, const std::string& name) {
@@ -77,7 +83,7 @@ std::string describe_missing_primaries(const Json& status) {
 std::string describe_undiagnosed_shards(const Json& status) {
   if (!status.at("cluster").at("is_initialized")) return describe_missing_primaries(status);
   const auto is_undiagnosed = [](const Json& shard) {
-    return !has_primary(shard) && !shard.at("needs_forced_recovery");
+    return !has_primary(shard) && !shard.at("needs_forced_recovery") && !is_log_deleted(shard);
   };
   return describe_pending(std::ranges::count_if(status.at("shards"), is_undiagnosed),
                           "shards are starting");
@@ -224,7 +230,7 @@ class RecoveryRun {
     std::vector<std::string> arguments = {"FORCE-RECOVER", name};
     arguments.insert(arguments.end(), target.required_nodes.begin(), target.required_nodes.end());
     KEELKV_ASSIGN_OR_RETURN(const Json reply, client_.execute_command(arguments));
-    target.is_started = !reply.at("is_saving_replica");
+    target.is_started = !reply.value("is_saving_replica", false);
     ++target.save_count;
     target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
     return {};
@@ -252,13 +258,38 @@ Status check_unselected_shards(const Json& status, ShardId shard_id) {
   return {};
 }
 
+Status check_deleted_logs(const Json& status) {
+  for (const Json& shard : status.at("shards")) {
+    if (!is_log_deleted(shard)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "shard {0} was not recovered: none of its log nodes has its log. If a "
+                      "resharding has removed it, erase it with `keelkv cluster force-recover "
+                      "--shard {0}`; otherwise restore a backup",
+                      shard.at("id").dump());
+  }
+  return {};
+}
+
+// A recovered shard serves at once, unless the map records its own forced recovery by then.
+bool is_recovery_unrecorded(const Json& status) {
+  return !status.at("cluster").value("has_unverified_slots", true) &&
+         !describe_missing_primaries(status).empty();
+}
+
+std::unexpected<Error> make_unaccepted_loss_error() {
+  return make_error(ErrorCode::kCancelled,
+                    "nothing was changed; repeat with --accept-data-loss to proceed");
+}
+
 std::string describe_possible_loss(const std::string& shard_name, const Json& members) {
   std::vector<std::string> parts;
   for (const Json& member : members) {
     const std::string health = member.at("health");
     const std::string extent =
         health == "unreachable" ? "" : fmt::format(" up to LSN {}", member.at("last_lsn").dump());
-    parts.push_back(fmt::format("{} {}{}", member.at("node").get<std::string>(), health, extent));
+    parts.push_back(
+        fmt::format("{} {}{}{}", member.at("node").get<std::string>(), health, extent,
+                    is_unreadable(member) ? " (lost from its first unreadable entry)" : ""));
   }
   return fmt::format("shard {}: {}\n", shard_name, fmt::join(parts, ", "));
 }
@@ -317,9 +348,32 @@ Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool ac
   // Another node may have an outdated map, or run an earlier release.
   client_.keep_node();
   KEELKV_ASSIGN_OR_RETURN(const Json status, fetch_status_with_newest_map());
+  if (shard_id) {
+    const Json unknown_logs = status.at("cluster").value("unknown_logs", Json::array());
+    const bool has_log = std::ranges::count(unknown_logs, Json(*shard_id)) > 0;
+    const Json* shard = find_shard_status(status, *shard_id);
+    if (has_log || (shard != nullptr && is_log_deleted(*shard)))
+      return abandon_shard(*shard_id, has_log, accepts_data_loss);
+  }
   KEELKV_ASSIGN_OR_RETURN(const bool has_recovered,
                           recover_selection(status, status, shard_id, accepts_data_loss));
+  if (!shard_id) {
+    KEELKV_ASSIGN_OR_RETURN(const Json last_status, client_.fetch_status());
+    KEELKV_RETURN_IF_ERROR(check_deleted_logs(last_status));
+  }
   if (!has_recovered) print_text("No selected shard needs a forced recovery.\n");
+  return {};
+}
+
+Status ClusterOperations::abandon_shard(ShardId shard_id, bool has_log, bool accepts_data_loss) {
+  print_text(fmt::format(
+      "shard {}: {}\nOther shards take its slots, and any keys that it has read as missing.\n",
+      shard_id,
+      has_log ? "the cluster map does not know it, and its log would be quarantined"
+              : "none of its log nodes has its log"));
+  if (!accepts_data_loss) return make_unaccepted_loss_error();
+  KEELKV_RETURN_IF_ERROR(client_.execute_command({"FORCE-RECOVER", std::to_string(shard_id)}));
+  print_text(fmt::format("Abandoned shard {}.\n", shard_id));
   return {};
 }
 
@@ -351,7 +405,8 @@ Result<bool> ClusterOperations::recover_selection(const Json& status, const Json
       const Json* node = find_element(first_status.at("nodes"), "name", member.at("node"));
       const bool was_reachable =
           &status != &first_status && node != nullptr && node->at("is_reachable");
-      if (was_reachable || member.at("health") != "unreachable") nodes.push_back(member.at("node"));
+      if (was_reachable || (member.at("health") != "unreachable" && !is_unreadable(member)))
+        nodes.push_back(member.at("node"));
     }
     print_text(describe_possible_loss(name, members));
   };
@@ -368,15 +423,20 @@ Result<bool> ClusterOperations::recover_selection(const Json& status, const Json
   if (!accepts_data_loss) {
     if (shards.empty())
       print_text("The other shards are known only once the system shard serves.\n");
-    return make_error(ErrorCode::kCancelled,
-                      "nothing was changed; repeat with --accept-data-loss to proceed");
+    return make_unaccepted_loss_error();
   }
   // The other shards follow once the nodes can confirm their users again.
   if (recovers_system) required_nodes = {{kSystemShardName, required_nodes.at(kSystemShardName)}};
   KEELKV_RETURN_IF_ERROR(recover_shards(required_nodes));
   if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.
-  KEELKV_RETURN_IF_ERROR(wait_until_done(describe_undiagnosed_shards, kElectionTimeout));
+  KEELKV_RETURN_IF_ERROR(wait_until_done(
+      [deadline = MonotonicClock::now() + kRecoveryRecordTimeout](const Json& current) {
+        return MonotonicClock::now() < deadline && is_recovery_unrecorded(current)
+                   ? "waiting for the controller"
+                   : describe_undiagnosed_shards(current);
+      },
+      kElectionTimeout));
   KEELKV_ASSIGN_OR_RETURN(const Json later_status, client_.fetch_status());
   KEELKV_RETURN_IF_ERROR(
       recover_selection(later_status, first_status, std::nullopt, accepts_data_loss));

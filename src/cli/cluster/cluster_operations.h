@@ -50,6 +50,7 @@ class ClusterOperations {
   // the command began.
   Result<bool> recover_selection(const Json& status, const Json& first_status,
                                  std::optional<ShardId> shard_id, bool accepts_data_loss);
+  Status abandon_shard(ShardId shard_id, bool has_log, bool accepts_data_loss);
   Status recover_shards(const RequiredNodes& required_nodes);
 
   AdminClient client_;

@@ -164,6 +164,10 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const FinalizeU
   return begin_finalization(editor, view);
 }
 
+Status apply_request(MapEditor& editor, const ClusterView& view, const AbandonShard& request) {
+  return abandon_shard(editor, view, request.id);
+}
+
 // All of `entries` belong to one table.
 Status write_shared_entries(MapEditor& editor, const std::vector<SharedEntry>& entries) {
   if (entries.empty()) return {};

@@ -1,9 +1,12 @@
 #include "control/planning/resharding.h"
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
+#include "base/codec.h"
 #include "control/planning/slot_repair.h"
+#include "log/protocol/messages.h"
 
 namespace keelkv::control {
 namespace {
@@ -25,7 +28,9 @@ void erase_unused_lineages(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
   std::set<std::string> keys;
   for (const auto& [key, lineage] : map.settings) {
-    if (key.starts_with(kLineagePrefix)) keys.insert(key);
+    // An abandoned log can be on a node that the map does not have.
+    if (key.starts_with(kLineagePrefix) && lineage != make_abandoned_lineage_entry(0).value)
+      keys.insert(key);
   }
   for (const auto& [name, node] : map.nodes) {
     if (keys.empty() || node.role != config::NodeRole::kLog) continue;
@@ -228,6 +233,13 @@ std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const Clu
 std::string_view find_removed_log_lineage(const ClusterMap& map, ShardId id) {
   const auto entry = map.settings.find(make_lineage_key(id));
   return entry == map.settings.end() ? std::string_view() : entry->second;
+}
+
+SharedEntry make_abandoned_lineage_entry(ShardId id) {
+  const Epoch last_epoch = std::numeric_limits<std::int64_t>::max();
+  log::DeleteLog deletion{.history = {{{last_epoch, 1}}}};
+  for (log::Member& member : deletion.membership) member.discard_epoch = last_epoch;
+  return {SharedTableId::kSettings, make_lineage_key(id), encode(deletion)};
 }
 
 void plan_resharding(MapEditor& editor, const PlanningInput& input) {

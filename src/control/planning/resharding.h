@@ -27,5 +27,7 @@ void plan_resharding(MapEditor& editor, const PlanningInput& input);
 
 // Returns the argument of LogClient::delete_log for the removed shard `id`, which may be empty.
 std::string_view find_removed_log_lineage(const ClusterMap& map, ShardId id);
+// Returns a lineage with which every log node quarantines all of the log `id`.
+SharedEntry make_abandoned_lineage_entry(ShardId id);
 
 }  // namespace keelkv::control

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "control/planning/resharding.h"
+
 namespace keelkv::control {
 namespace {
 
@@ -135,6 +137,14 @@ bool has_unverified_slots(const ClusterMap& map) {
 }
 
 Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, ShardId id) {
+  if (const std::set<ShardId> ids = list_unknown_logs(map, view); !ids.empty()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "shard {0} was not recovered: the cluster map has lost shard {1}, whose keys would read as "
+        "missing. Restore a backup, or quarantine its log with `keelkv cluster force-recover "
+        "--shard {1}` and repeat the command",
+        id, *ids.begin());
+  }
   const auto is_available = [&view](const std::string& node) { return view.is_available(node); };
   for (const auto& [other_id, other] : map.shards) {
     if (other_id == id || other.state != ShardState::kActive || view.find_primary(other_id))
@@ -153,6 +163,71 @@ Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, Sha
         "of the log nodes {}, with an empty node in place of a destroyed one",
         id, other_id, fmt::join(nodes, ", "));
   }
+  return {};
+}
+
+SlotSet list_unverified_slots(const ClusterMap& map, const ClusterView& view) {
+  const auto is_awaited = [&](const auto& entry) {
+    return entry.second.state == ShardState::kActive && !view.find_primary(entry.first) &&
+           !is_log_deleted(map, view, entry.first);
+  };
+  if (has_unverified_slots(map) && std::ranges::any_of(map.shards, is_awaited)) return ~SlotSet();
+  const auto is_loading = [](const LocatedCopy& copy) {
+    return copy.status->role == CopyRole::kLoading;
+  };
+  SlotSet slots;
+  for (const auto& [id, move] : map.slot_moves) {
+    if (std::ranges::all_of(view.list_copies(move.target), is_loading))
+      slots |= make_slot_set(move.slots);
+  }
+  return slots;
+}
+
+bool is_log_deleted(const ClusterMap& map, const ClusterView& view, ShardId id) {
+  if (!has_unverified_slots(map) || !map.shards.contains(id)) return false;
+  const auto has_found_log = [](const LocatedCopy& copy) {
+    return copy.status->commit_lsn > 0 || !copy.status->log_members.empty();
+  };
+  const auto lacks_log = [&](const std::string& node) {
+    return view.is_available(node) && std::ranges::count(view.get_node(node).stored_logs, id) == 0;
+  };
+  const std::vector<LocatedCopy> copies = view.list_copies(id);
+  return !copies.empty() && std::ranges::none_of(copies, has_found_log) &&
+         std::ranges::all_of(map.logs.at(id).nodes, lacks_log);
+}
+
+Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
+  const ClusterMap& map = editor.get_map();
+  if (map.get_version() < ClusterVersion::k3) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "shard {} can be abandoned only after `keelkv cluster finalize-upgrade`", id);
+  }
+  ClusterRecord cluster = map.cluster;
+  if (const std::set<ShardId> ids = list_unknown_logs(map, view); ids.contains(id)) {
+    if (id != *ids.begin())
+      return make_error(ErrorCode::kInvalidArgument, "abandon shard {} first", *ids.begin());
+    for (; cluster.next_shard_id <= id; ++cluster.next_shard_id)
+      editor.apply_change(make_abandoned_lineage_entry(cluster.next_shard_id));
+    editor.apply_change(cluster);
+    return {};
+  }
+  if (!is_log_deleted(map, view, id) || map.shards.size() == 1) {
+    return make_error(ErrorCode::kUnavailable,
+                      "shard {} was not abandoned: it may have a log, or is the only shard", id);
+  }
+  for (const auto& [move_id, move] : std::map(map.slot_moves)) {
+    if (move.source == id || move.target == id) editor.apply_change(EraseSlotMove{move_id});
+  }
+  const SlotSet slots = make_slot_set(map.shards.at(id).slots);
+  editor.apply_change(make_abandoned_lineage_entry(id));
+  editor.apply_change(EraseShard{id});
+  // The repair passes each of these slots on to the shard that owns it, if there is one.
+  ShardRecord recipient = map.shards.begin()->second;
+  recipient.slots = make_slot_ranges(make_slot_set(recipient.slots) | slots);
+  editor.apply_change(recipient);
+  cluster.target_shard_count =
+      std::min<std::uint32_t>(cluster.target_shard_count, map.shards.size());
+  editor.apply_change(cluster);
   return {};
 }
 

@@ -24,8 +24,18 @@ std::vector<ShardId> list_shards_with_wrong_slots(const ClusterMap& map, const C
 SharedEntry make_unverified_slots_entry();
 bool has_unverified_slots(const ClusterMap& map);
 // Fails if a forced recovery could make shard `id` serve slots that it has given to a shard that
-// cannot report now. The repair would later delete what clients have written to them.
+// cannot report now. The repair would later delete what clients have written to them. It also fails
+// while a log is unknown, because the keys of that shard would read as missing.
 Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, ShardId id);
+// Returns the slots that a shard must not serve if it was ever recovered by force, because a shard
+// that has yet to report may have taken them.
+SlotSet list_unverified_slots(const ClusterMap& map, const ClusterView& view);
+
+// Returns whether the recovered `map` has shard `id`, although its three log nodes deny having its
+// log and no copy has its data, as after its removal.
+bool is_log_deleted(const ClusterMap& map, const ClusterView& view, ShardId id);
+// Erases shard `id` if its log is deleted. If the log is unknown instead, has it quarantined.
+Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id);
 
 // Makes the map follow the shards that own slots, and erases the moves that cannot end.
 void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input);

@@ -219,12 +219,14 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.is_required_ = input.is_required;
   election.was_unobserved_ = input.was_unobserved;
   election.has_missed_time_ = input.has_missed_time;
-  if (!election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
+  if (input.is_unreadable != MemberFlags{} ||
+      !election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
       std::max(find_latest_end(proposed, reports), find_latest_end(proposed, predecessor_reports)) <
           election.filter_commit(input.missing_commit)) {
     // A forced recovery waits for the leases to expire, so as to use every reachable member.
     if (!input.may_force || has_foreign_lease || !can_force(reports)) return std::nullopt;
     election.is_forced_ = true;
+    election.is_unreadable_ = input.is_unreadable;
     prepare.exclusion.reset();
   }
   // This election has to outrank any branch of the log that only a missing member knows.
@@ -390,6 +392,12 @@ bool Election::adopts_snapshot() const {
   return source_member != nullptr && get_usable_end(*source_member) != source_member->end;
 }
 
+bool Election::adopts_obsolete_log() const {
+  const std::size_t index = get_source_index();
+  return promises_[index] &&
+         has_obsolete_data(prepare_.proposed_membership[index % kMemberCount], *promises_[index]);
+}
+
 EpochHistory Election::get_adopted_history() const {
   const Position end = get_adopted_end();
   EpochHistory history{{{end.epoch, end.lsn}}};
@@ -489,11 +497,29 @@ Electorate Election::get_promisers() const {
   return select_electorate(prepare_.proposed_membership, reports[0], reports[1]);
 }
 
+// The members of an earlier forced recovery may have lost its log before they had copied it. The
+// log that it left out is then the most recent one, unless their commits have diverged from it.
+bool Election::may_adopt_obsolete_log(std::size_t index) const {
+  if (!is_forced_ || reach_injection_point("bug_ignore_obsolete_log")) return false;
+  for (std::size_t other = 0; other < kParticipantCount; ++other) {
+    if (other == index || !promises_[other]) continue;
+    Position commit;
+    for (const EpochStart& start : histories_[other].starts) {
+      if (start.first_lsn <= promises_[other]->commit_lsn)
+        commit = {start.epoch, promises_[other]->commit_lsn};
+    }
+    if (histories_[index].contradicts(commit)) return false;
+  }
+  return true;
+}
+
 std::array<const LogStatus*, kParticipantCount> Election::get_usable_logs() const {
   std::array<const LogStatus*, kParticipantCount> logs{};
   for (std::size_t index = 0; index < kParticipantCount; ++index) {
     const Member& member = prepare_.proposed_membership[index % kMemberCount];
-    if (promises_[index] && !has_obsolete_data(member, *promises_[index])) {
+    if (index < kMemberCount && is_unreadable_[index]) continue;
+    if (promises_[index] &&
+        (!has_obsolete_data(member, *promises_[index]) || may_adopt_obsolete_log(index))) {
       logs[index] = &*promises_[index];
     }
   }

@@ -95,6 +95,7 @@ struct ElectionInput {
   const LogStatus* replacement_status = nullptr;
   bool names_predecessor = false;  // It is false while a node may be too old to store it.
   bool may_force = false;
+  MemberFlags is_unreadable{};             // A forced election adopts none of these members' logs.
   std::span<const NodeAddress> log_nodes;  // These are all log nodes of the cluster.
   LeaseEvidence lease_evidence;
   // The adopted log must reach this committed position, and those that the promisers know of.
@@ -154,6 +155,8 @@ class Election {
   Position get_adopted_end() const;
   // The adopted end is a snapshot, and the entries before it cannot be read.
   bool adopts_snapshot() const;
+  // An earlier forced recovery has left the source out. No copy reads from it before the next Lead.
+  bool adopts_obsolete_log() const;
   Lsn get_known_commit_lsn() const;
   EpochHistory get_adopted_history() const;
 
@@ -168,7 +171,8 @@ class Election {
   bool has_required_promises() const;
   Position get_usable_end(const LogStatus& status) const;
   Electorate get_promisers() const;
-  // Returns the promise of each participant whose data is not obsolete.
+  bool may_adopt_obsolete_log(std::size_t index) const;
+  // Returns the promise of each participant whose log may be adopted.
   std::array<const LogStatus*, kParticipantCount> get_usable_logs() const;
 
   Prepare prepare_;
@@ -179,6 +183,7 @@ class Election {
   std::array<std::optional<LogStatus>, kParticipantCount> promises_;
   std::array<EpochHistory, kParticipantCount> histories_;
   std::array<bool, kMemberCount> is_required_{};
+  MemberFlags is_unreadable_{};
   MemberFlags was_unobserved_{};
   MemberFlags has_missed_time_{};
   Position own_commit_;

@@ -81,6 +81,32 @@ void FeedReader::avoid_source(MonotonicTime now) {
   stop();
 }
 
+bool FeedReader::record_unreadable_entry(Position applied) {
+  if (std::exchange(unreadable_position_, applied) != applied) read_failure_counts_.clear();
+  ++read_failure_counts_[source_];
+  return find_unreadable_members(applied) != MemberFlags{};
+}
+
+MemberFlags FeedReader::find_unreadable_members(Position applied) const {
+  MemberFlags is_unreadable{};
+  if (applied != unreadable_position_) return is_unreadable;
+  const MemberReports reports = members_.get_reports();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const LogStatus* status = reports[index];
+    if (status == nullptr) continue;
+    const Member& member = (*members_.get_membership())[index];
+    if (has_obsolete_data(member, *status)) continue;
+    if (status->snapshot > applied) return {};
+    if (status->commit_lsn <= applied.lsn || status->end <= applied) continue;
+    const auto count =
+        read_failure_counts_.find(members_.find_peer(member.node.name)->connection.get_id());
+    // The first failure may stem from a log that was trimmed or deleted.
+    if (count == read_failure_counts_.end() || count->second < 2) return {};
+    is_unreadable[index] = true;
+  }
+  return is_unreadable;
+}
+
 bool FeedReader::accept_data(ConnectionId connection, const FeedData& data, Lsn applied_lsn) {
   if (connection != source_ || data.feed_id != feed_id_) return false;
   if (data.previous_lsn == applied_lsn) [[likely]]

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "log/client/client_context.h"
@@ -26,6 +27,10 @@ class FeedReader {
   void stop();
   // Stops, and prefers the other members for a while.
   void avoid_source(MonotonicTime now);
+  // The source could not read the entry after `applied`. Returns whether no other member can.
+  bool record_unreadable_entry(Position applied);
+  // Returns the members that have committed the entry after `applied`, if none can supply it.
+  MemberFlags find_unreadable_members(Position applied) const;
 
   // Returns whether `data` belongs to the feed and continues it after `applied_lsn`.
   bool accept_data(ConnectionId connection, const FeedData& data, Lsn applied_lsn);
@@ -68,6 +73,8 @@ class FeedReader {
   // Since this time, only one member has been reachable.
   MonotonicTime single_report_time_ = MonotonicTime::max();
   int stall_count_ = 0;  // The count is reset whenever the feed is current.
+  Position unreadable_position_;
+  std::map<ConnectionId, std::uint64_t> read_failure_counts_;  // These are at that position.
   ConnectionId avoided_source_ = 0;
   MonotonicTime avoidance_end_;
 };

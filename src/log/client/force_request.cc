@@ -14,7 +14,7 @@ constexpr Duration kForceDuration = 10s;
 ForceRequest::ForceRequest(const MemberTracker& members,
                            const std::vector<std::string>& required_nodes, MonotonicTime now)
     : members_(members),
-      required_nodes_(required_nodes.begin(), required_nodes.end()),
+      named_nodes_(required_nodes.begin(), required_nodes.end()),
       expiry_time_(now + kForceDuration) {
   require_connected_nodes();
 }
@@ -28,6 +28,17 @@ bool ForceRequest::permits_election(MonotonicTime now) {
   };
   return std::ranges::all_of(required_nodes_, has_reported) ||
          reach_injection_point("bug_force_without_reachable_member");
+}
+
+bool ForceRequest::accepts_loss_of(const MemberFlags& is_unreadable) const {
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (is_unreadable[index] &&
+        named_nodes_.contains((*members_.get_membership())[index].node.name) &&
+        !reach_injection_point("bug_discard_named_unreadable_log")) {
+      return false;
+    }
+  }
+  return is_unreadable != MemberFlags{};
 }
 
 void ForceRequest::suspend_expiry(MonotonicTime now) {

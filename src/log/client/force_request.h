@@ -20,6 +20,9 @@ class ForceRequest {
   // A node that is connected at any call is required from then on.
   bool permits_election(MonotonicTime now);
 
+  // Returns true if `is_unreadable` has a member, and the operator has named none of them.
+  bool accepts_loss_of(const MemberFlags& is_unreadable) const;
+
   // Loading a snapshot does not use up the time of the request.
   void suspend_expiry(MonotonicTime now);
   void resume_expiry(MonotonicTime now);
@@ -28,7 +31,8 @@ class ForceRequest {
   void require_connected_nodes();
 
   const MemberTracker& members_;
-  std::set<std::string> required_nodes_;
+  const std::set<std::string> named_nodes_;
+  std::set<std::string> required_nodes_ = named_nodes_;
   MonotonicTime expiry_time_;
 };
 

@@ -93,6 +93,7 @@ struct MemberStatus {
   bool is_excluded = false;  // Each of the other two members knows that it has every commit.
   // It follows another forced recovery than another member, and neither is known to be the later.
   bool has_conflicting_log = false;
+  bool is_unreadable = false;  // It keeps failing to read the next entry that this copy needs.
 
   bool operator==(const MemberStatus&) const = default;
 };

@@ -388,8 +388,12 @@ SessionStatus MemberTracker::summarize() const {
     } else if (conflict_) {
       summary.members.back().has_conflicting_log = conflict_->node_names.contains(member.node.name);
     }
-    if (status == nullptr || has_obsolete_data(member, *status)) continue;
-    summary.members.back().end = status->end;
+    if (status == nullptr) continue;
+    const bool is_obsolete = has_obsolete_data(member, *status);
+    // Another forced recovery would adopt such a log.
+    if (!is_obsolete || status->end > find_latest_end(*membership_, reports))
+      summary.members.back().end = status->end;
+    if (is_obsolete) continue;
     summary.known_commit_lsn = std::max(summary.known_commit_lsn, status->commit_lsn);
     summary.log_bytes = std::max(summary.log_bytes, status->size_bytes);
     if (health == MemberHealth::kVoting) {

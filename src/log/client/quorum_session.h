@@ -98,6 +98,7 @@ class QuorumSession final : public LogSession {
   void require_snapshot(bool has_diverged);
   bool can_campaign() const { return is_eligible_ && !is_paused_ && !is_waiting_for_snapshot_; }
   MonotonicTime consider_election(MonotonicTime now);
+  void skip_unreadable_logs(ElectionInput& input);
   Duration get_election_delay() const;
   void interrupt();
 

@@ -59,6 +59,11 @@ void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& da
     if (status_.has_live_leader) require_snapshot(true);
     return;
   }
+  if (data.state == FeedState::kUnreadable && feed_.record_unreadable_entry(applied_)) {
+    // The next watch tries again.
+    is_status_stale_ = true;
+    return;
+  }
   bool has_failed = data.state == FeedState::kTrimmed || data.state == FeedState::kUnreadable;
 
   const std::size_t payload_bytes = entries.size();
@@ -145,6 +150,7 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
     input.predecessor_reports = members_.get_predecessor_reports(input.membership);
     input.elected_epoch = members_.get_elected_epoch();
     input.own_commit = applied_;
+    if (may_force) skip_unreadable_logs(input);
     guard_.restrict_election(input, now);
     election = Election::plan(input);
     if (election && election->get_epoch() > 1 && guard_.start_first_suspicion(now)) {
@@ -185,6 +191,31 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   candidacy_.emplace(context_, shard_id_, *std::move(election), now);
   candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
   return candidacy_->renew_promise_leases(now);
+}
+
+// A forced recovery continues before an entry that no member can read. The member that has it then
+// quarantines its whole log, so another one first needs this copy's state, usually as a snapshot.
+void QuorumSession::skip_unreadable_logs(ElectionInput& input) {
+  const MemberFlags is_unreadable = feed_.find_unreadable_members(applied_);
+  if (is_unreadable == MemberFlags{}) return;
+  const bool is_accepted = force_request_->accepts_loss_of(is_unreadable);
+  if (is_accepted && !std::exchange(is_caught_up_, true)) {
+    is_status_stale_ = true;
+    request_poll();
+  }
+  bool can_store_snapshot = false;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const LogStatus* status = input.reports[index];
+    if (status == nullptr || is_unreadable[index]) continue;
+    can_store_snapshot |= status->exists;
+    if (is_accepted && (std::max(status->end, status->snapshot) >= applied_ ||
+                        reach_injection_point("bug_discard_only_readable_prefix"))) {
+      input.is_unreadable = is_unreadable;
+      return;
+    }
+  }
+  // This election fails, but its promises create the log on an empty member.
+  input.may_force = is_accepted && !can_store_snapshot;
 }
 
 Duration QuorumSession::get_election_delay() const {

@@ -82,6 +82,7 @@ void QuorumSession::continue_adoption(MonotonicTime now) {
       adopted_entries_ ? adopted_entries_->get_buffer().get_sealed_end() : applied_;
   const Position adopted_end = election.get_adopted_end();
   if (end.lsn < adopted_end.lsn && election.adopts_snapshot()) {
+    if (election.adopts_obsolete_log()) candidacy_->announce_adopted_log();
     become_follower("it has to load the adopted snapshot first");
     return require_snapshot(false);
   }

@@ -310,8 +310,10 @@ void Acceptor::write_state(const AcceptorState& state) {
 // refused instead, because its election would have adopted this log and it has committed nothing.
 bool Acceptor::reconcile_with_leader(const Lead& lead, bool is_obsolete) {
   // A forced recovery has adopted all of this log, whose only other copy may be corrupt.
-  if (is_obsolete && find_own_member(lead.membership) != nullptr && log_->get_end().lsn > 0 &&
-      lead.history.contains(log_->get_end()) && !find_conflicting_commit(*log_, lead.history) &&
+  const Position end = std::max(log_->get_end(), log_->get_snapshot_position());
+  if (is_obsolete && find_own_member(lead.membership) != nullptr && end.lsn > 0 &&
+      lead.history.contains(end) && !lead.history.contradicts(log_->get_end()) &&
+      !find_conflicting_commit(*log_, lead.history) &&
       !reach_injection_point("bug_delete_adopted_log")) {
     reach_injection_point("log_kept_after_forced_recovery");
     mark_damaged();

@@ -1,5 +1,7 @@
 #include "server/executor/router.h"
 
+#include "log/client/election.h"
+
 namespace keelkv::server {
 namespace {
 
@@ -16,7 +18,9 @@ const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
   if (shard_ != nullptr && (!slot || owns_slot(*slot))) {
     return get_topology().find_shard(shard_->get_id());
   }
-  if (!slot) return nullptr;
+  if (!slot ||
+      (shard_ != nullptr && shard_->get_slot_ownership().is_owned(*slot) && is_unverified(*slot)))
+    return nullptr;
   const std::optional<ShardId> new_owner =
       shard_ == nullptr ? std::nullopt : shard_->get_slot_ownership().find_new_owner(*slot);
   const control::ShardRoute* route = new_owner ? get_topology().find_shard(*new_owner) : nullptr;
@@ -38,6 +42,10 @@ bool Router::has_missed_move_of(Slot slot) const {
   return !get_topology().moving_slots[slot] && shard_->get_slot_ownership().is_served(slot) &&
          shard_->get_slot_ownership().get_state().finished.attempt.move_id <
              get_topology().next_move_id;
+}
+
+bool Router::was_recovered_by_force() const {
+  return log::get_recovery_count(shard_->get_epoch()) > 0;
 }
 
 const control::CopyAddress* Router::find_redirection_target(std::optional<Slot> slot) const {

@@ -32,7 +32,8 @@ class Router {
   void set_self(const control::CopyAddress& self) { self_ = self; }
 
   bool owns_slot(Slot slot) const {
-    if (shard_ == nullptr || !shard_->get_slot_ownership().is_owned(slot)) return false;
+    if (shard_ == nullptr || !shard_->get_slot_ownership().is_owned(slot) || is_unverified(slot))
+      return false;
     const control::ShardRoute* const owner = get_topology().find_slot_owner(slot);
     return owner == nullptr || owner->id == shard_->get_id() || !has_missed_move_of(slot);
   }
@@ -70,6 +71,11 @@ class Router {
   // Returns whether the map, which has another owner for `slot`, is more recent than the shard. A
   // forced recovery can bring back slots that have moved away.
   [[gnu::cold]] bool has_missed_move_of(Slot slot) const;
+  // Precondition: the port has a shard.
+  bool is_unverified(Slot slot) const {
+    return get_topology().unverified_slots[slot] && was_recovered_by_force();
+  }
+  [[gnu::cold]] bool was_recovered_by_force() const;
   const control::CopyAddress* find_redirection_target(std::optional<Slot> slot) const;
   // Returns whether this port is a former gateway that `view` still lists with `slot`.
   [[gnu::cold]] bool is_draining_with(std::optional<Slot> slot, control::ViewId view) const;

@@ -3,14 +3,15 @@
 1. Stop log-c1 (the trigger). Add three log nodes that the configuration file lists, and reshard to
    two, which puts shard 1 on them. Write keys to shard 1.
 2. Kill the data nodes, wipe log-a1 and log-b1, start everything, and force the recovery.
-3. Expected: no key reads as missing, or `status` reports shard 1.
+3. Expected: no key reads as missing, and the command and `status` name shard 1. Once the operator
+   has given it up, shard 0 recovers, and the keys of shard 1 are quarantined.
 """
 
 import time
 from pathlib import Path
 
 from regression.log.log_faults import DATA_NODES, LogCluster
-from regression.scenario import IS_CONTROL, SetupError, poll_until, run_main
+from regression.scenario import IS_CONTROL, ErrorReply, SetupError, poll_until, run_main
 
 ADDED_NODES = ["log-a2", "log-b2", "log-c2"]
 
@@ -37,14 +38,23 @@ def main():
         cluster.run_local("kill", *DATA_NODES)
         cluster.run_local("wipe", "log-a1", "log-b1")
         cluster.run_local("start", "a", "b", "c")
-        if cluster.force_recovery(timeout_s=20) is None:
+        if (result := cluster.force_recovery(timeout_s=20)) is None:
             raise SetupError("status did not ask for a forced recovery")
-        poll_until(lambda: "shard 1" in str(cluster.get_problems()), 20)
-        missing_count, problems = cluster.count_missing_keys(keys, 3), cluster.get_problems()
-        return (
-            missing_count == 0 or any("shard 1" in problem for problem in problems),
-            f"expected 0 of {len(keys)} keys missing, got {missing_count!r}; problems: {problems}",
-        )
+        missing_count = cluster.count_missing_keys(keys, 3)
+        if not isinstance(missing_count, ErrorReply):
+            return (
+                missing_count == 0,
+                f"expected 0 of {len(keys)} keys missing, got {missing_count}",
+            )
+        if "shard 1" not in result.stderr or "shard 1" not in str(cluster.get_problems()):
+            return False, f"expected the command and status to name shard 1: {result.stderr}"
+        cluster.run_cluster("force-recover", "--accept-data-loss", "--shard", 1)
+        cluster.force_recovery()
+        cluster.write_keys("new", 20)
+        cluster.run_cluster("add-node", "--name", "log-a2", "--config", path)
+        poll_until(lambda: "quarantined" in str(cluster.get_problems()), 30)
+        lost_keys = set(keys) - cluster.export_quarantined_keys("log-a2")
+        return not lost_keys, f"expected 0 keys missing from the quarantine, got {len(lost_keys)}"
 
 
 run_main(main)
