@@ -182,10 +182,12 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [dbsize-counts-expired-keys.md](dbsize-counts-expired-keys.md): DBSIZE counted expired keys.
 - [deeply-nested-configuration.md](deeply-nested-configuration.md): A deeply nested TOML key crashed a node.
 - [deleted-journal.md](deleted-journal.md): A log node acknowledged writes into deleted files.
+- [deletion-crosses-election.md](deletion-crosses-election.md): A shard's removal reported lost writes.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
 - [dictionaries-keep-deleted-values.md](dictionaries-keep-deleted-values.md): Dictionaries kept fragments of deleted values.
 - [digest-ignores-list-order.md](digest-ignores-list-order.md): The digest ignored the order of a list.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
+- [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
 - [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.

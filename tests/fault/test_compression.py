@@ -96,7 +96,8 @@ def test_promotion_rebuild_and_slot_move_on_nearly_full_nodes(start_cluster, tmp
 def test_commands_that_are_allowed_at_the_limit_expand_a_bounded_size(start_cluster):
     """The hashes would take twice the limit without compression."""
     cluster = start_cluster(
-        settings={"data_nodes.max_memory": "192MiB", "server.compress_after": "0s"}
+        settings={"data_nodes.max_memory": "192MiB", "server.compress_after": "0s"},
+        prefers_memory=True,
     )
     client = cluster.connect_to_primary()
     keys = [f"{{tag}}{index}" for index in range(6000)]

@@ -101,6 +101,19 @@ TEST_P(LostCommit, DeletionOfRemovedLogQuarantinesLostRecords) {
   cluster_->get_network().restore_path(get_leader_name(), "log-a1");
 }
 
+TEST_P(LostCommit, DeletionThatCrossesAnElectionQuarantinesNothing) {
+  start_with_bug("bug_delete_by_outdated_history");
+  const auto request = decode<log::DeleteLog>(get_session(kSiteA).encode_lineage());
+  ASSERT_TRUE(request);
+  get_data_node(kSiteA).get_application().start_handover(kShardId, "data-b1");
+  run_for(1s);
+  const log::Position commit = get_session(kSiteB).get_commit_position();
+  get_log_node(kSiteC).get_service()->handle_message(
+      /*connection=*/0, encode(kShardId) + encode(log::MessageBody(*request)));
+  run_for(1s);
+  require(!get_log_node(kSiteC).has_quarantined(kShardId, commit), "log-c1 reports no lost record");
+}
+
 TEST_P(LostCommit, ForgottenEpochIsNotUsedAgain) {
   start_with_bug("bug_reuse_forgotten_epoch");
   hide_restarts();

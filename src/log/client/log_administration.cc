@@ -88,10 +88,7 @@ void AdministrationTask::continue_creation() {
 
 void AdministrationTask::continue_deletion() {
   if (targets_.front().status->exists) {
-    // The history says nothing about a member that has followed a later leader.
-    const bool is_covered =
-        !deletion_.history.starts.empty() &&
-        targets_.front().status->state.followed_epoch <= deletion_.history.starts.back().epoch;
+    const bool is_covered = deletion_.covers_epoch(targets_.front().status->state.followed_epoch);
     context_.send(targets_.front().connection.get_id(), shard_id_,
                   is_covered ? deletion_ : DeleteLog{});
   } else {

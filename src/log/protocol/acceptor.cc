@@ -110,6 +110,12 @@ void Acceptor::create_log(const Membership& membership) {
 void Acceptor::delete_log(const DeleteLog& request) {
   const Epoch epoch = request.leader_epoch;
   if (log_ == nullptr || (epoch != 0 && epoch < state_.promised_epoch)) return;
+  // An election has followed the sender's query. It repeats the request without a history.
+  if (epoch == 0 && !request.history.starts.empty() &&
+      !request.covers_epoch(state_.followed_epoch) &&
+      !reach_injection_point("bug_delete_by_outdated_history")) {
+    return;
+  }
   // Both mutations go into one journal frame, so a crash keeps both or neither.
   discard_log(request.membership, request.history);
   if (epoch == 0) return;

@@ -310,6 +310,11 @@ struct DeleteLog {
   Epoch leader_epoch = 0;
   Membership membership = Membership();
   EpochHistory history;  // This is the history of the leader's log.
+
+  // The history says nothing about a member that has followed a later leader.
+  bool covers_epoch(Epoch followed_epoch) const {
+    return !history.starts.empty() && followed_epoch <= history.starts.back().epoch;
+  }
 };
 
 // New alternatives go at the end.
