@@ -190,6 +190,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
+- [drifted-member.md](drifted-member.md): A member whose clock had drifted blocked an election.
 - [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
@@ -291,6 +292,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
 - [resumed-memory-image.md](resumed-memory-image.md): A log process resumed from an old memory image, and voted.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).
+- [resumed-site.md](resumed-site.md): A whole site resumed from memory images, and elected its old log.
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
 - [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.
 - [s3-prefix-reported-as-corruption.md](s3-prefix-reported-as-corruption.md): An unusable S3 prefix was reported as corruption.

@@ -17,7 +17,7 @@ The system log also stops waiting for a snapshot that no member has any more.
 
 ## Tests
 
-The script `corrupt_single_site_snapshot_blocks_rebuild`.
+`SnapshotRecovery.CopiesReplayLogIfOnlySnapshotIsCorrupt` with a deliberate bug, and the script `corrupt_single_site_snapshot_blocks_rebuild`.
 
 ## Cost
 

@@ -12,31 +12,32 @@ A directory without an ID took any ID, as it must during an upgrade.
 
 ## Fix
 
-The finalization needs every log node, so each has its cluster's ID before any stores cluster version 3. A directory whose logs come from an earlier release
-and have no ID is therefore wrong in such a cluster: it belongs to another one, or is a copy from before the upgrade. Its node serves nothing until another log node or a data node has
-named the version, and exits if that is 3. It deletes nothing. The manifest remembers that the logs predate IDs, so a second start changes nothing.
+A node whose logs come from an earlier release and have no ID serves nothing until it has passed an `IdentityCheck`. It asks the other log nodes for the status of its logs, which 0.3.0 answers too.
+Incarnations are random, so two copies of a log whose memberships share one are *related*: they belong to one cluster. [log-node.md](../docs/contributors/log-node.md) has the rules. A refused node exits, and deletes nothing.
 
-Exiting only at a data node's request was rejected, because the data nodes could read their map from that disk first.
+The finalization needs every log node, so each has its cluster's ID before any stores cluster version 3. From then on, a directory without an ID is refused even if it is related.
+
+A directory whose logs were younger than its last checkpoint counted as empty, and skipped the check. Recovery now decides that after the journal's replay.
+
+## Other options
+
+| Option | Why it lost |
+|---|---|
+| Check only the cluster version, as the first fix did | It covers nothing before the finalization, and a directory that has joined by then stays |
+| Exit only at a data node's request | The data nodes could read their map from that disk first |
+| Read the ID from the directory's system log, as a model reviewer proposed | Not built. Only three log nodes have that log, and data nodes of 0.3.0 send no ID to compare it with. |
+| Require equal incarnations | An intact member differs from another after any election that one of them has missed |
 
 ## What remains
 
-Before the finalization, the node's own directory and the foreign one have the same names, no ID, and epochs and LSNs that both count from 1.
-Their incarnations differ from those that the other members know, but so do those of an intact member that has taken part in elections which another has missed. Comparing
-the checksums of entries would work only until a log is trimmed, and was not tried. Until the finalization, the cluster is as exposed as 0.3.0 was.
+A node that still runs 0.3.0 accepts any directory, and no later release can change that. If all three members restart, two foreign directories outvote the third, as two foreign IDs do.
 
 ## Tests
 
-The script `disk_of_previous_release_replaces_log`. `disk_of_previous_release_joins_unfinalized_cluster` is the expected failure for the rest.
+`DirectoryWithoutId.*` in the simulator, with four deliberate bugs, and the scripts `disk_of_previous_release_replaces_log`, `disk_of_previous_release_joins_unfinalized_cluster`
+and `disk_of_previous_release_joins_rolling_upgrade`.
 
 ## Cost
 
-At its first start after the upgrade, a log node waits for one other node. After the finalization, a copy of its disk from before the upgrade, and the directory of a node
-that was removed before it, have to be emptied.
-
-## Review
-
-An independent model reviewer **refutes** the argument for members of the system log, which includes the node of the expected failure. The manifest of 0.3.0 has no ID,
-but its system log does, as `ClusterRecord::id` in the map's entries or snapshot. An upgraded node could read that before it serves, and the existing rules for different IDs would apply.
-That has not been tried. For other log nodes, and for those that still run 0.3.0, the reviewer found no complete fix.
-
-The finalization does not end the exposure for a foreign directory that has already joined: `bind_to_cluster` has given it the current ID by then. These findings come from reading the code.
+At its first start after the upgrade, a log node waits for another member, and up to 1 s for the rest. It counts as unreachable meanwhile. A directory has to be emptied if all three members of each of its logs
+have rebooted or moved since it was last used. After the finalization, so has any directory from before the upgrade. There are two new Protobuf fields, which 0.3 ignores.

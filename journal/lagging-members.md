@@ -29,6 +29,8 @@ after 22 s. Three alternating runs on a busy shared machine:
 The move began 12 s after the load. The shard is exposed until it ends, and for good in a site with
 one log node. A move also needs both other sites, so it cannot help once one has gone.
 `topology/lagging_member_stops_shard` shows that as an expected failure. Of the remaining options, the first breaks the promise that one slow disk delays no write.
+The outage ends by itself once the member has caught up. `status` reported it only if the lag did not halve in 10 s. It now says that writes wait, and names the node whose return ends the
+wait sooner (`topology/status_explains_wait_for_lagging_member`).
 
 ## What counts as lagging
 

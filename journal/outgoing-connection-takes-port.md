@@ -9,8 +9,8 @@
 **Fix.** The connections to S3 were the only ones of KeelKV without that option. They now set it.
 
 **What cannot be fixed.** No process of a stopped node exists that could hold its ports, and a node cannot change another program's socket. Another port is no way out, because peers and clients are configured with this one.
-Only the administrator can reserve it.
+Only the administrator can reserve it. The error names the command that shows the socket, and the setting. The systemd units retry every second, so the node starts once the port is free.
 
-**Tests.** `topology/outgoing_connection_takes_node_port`. `topology/foreign_connection_takes_node_port` is an expected failure.
+**Tests.** `topology/outgoing_connection_takes_node_port` and `topology/start_explains_port_of_foreign_connection`. `topology/foreign_connection_takes_node_port` is an expected failure.
 
 **Cost.** None.

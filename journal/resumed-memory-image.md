@@ -18,7 +18,7 @@ The leader sends the shard's time with each `Watch` to the members that it has v
 reports it. One that is over 1 s behind another member has missed time, and counts like one that has restarted.
 
 Comparing wall clocks was rejected. NTP corrects a resumed machine within seconds, and one wrong wall clock, which is a tolerated fault, would block elections.
-Only a member that has had no leader since its start reports its wall clock, so its first seconds under a leader are not covered.
+Only a member that has received no time since its start and follows no leader reports its wall clock, so an image from its first seconds is not covered.
 
 A member ignores the time in a `Watch` that may have waited for its paused process. A first version did not, took the pause for missed time, and so deposed
 the primary in about one of seven runs of `test_only_remaining_log_node_extends_no_lifetime`.
@@ -39,8 +39,7 @@ would stop a shard whenever two sites are cut off and one returns. An image that
 While a site is unreachable, a log machine that is suspended for over 1 s stops its shards until the site returns or `force-recover` runs, unless a sole source exists.
 There are two new Protobuf fields, which 0.3 ignores, so its log nodes are not covered.
 
-A model reviewer showed that clocks which drift over 1 s apart without a leader block an election in the same way (`drifted_member_blocks_election`), as does a stopped clock if the data
-nodes restart too. An allowance for drift was rejected: it grows with the wait, so a resumed member would be accepted after a while, and lose the writes.
+[Clocks that drift apart](drifted-member.md) can block an election in the same way, as does a stopped clock if the data nodes restart too.
 
 ## Review
 

@@ -16,7 +16,7 @@ A data node forgets a configured log node once it has seen it leave the map. One
 
 ## Tests
 
-The script `retired_log_nodes_block_election`.
+`Witnesses.*` in the simulator, with a deliberate bug for each half of the rule, and the script `retired_log_nodes_block_election`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ an earlier directory is `unproven`. Removing the path from the name would have m
 
 ## Tests
 
-`RestartProofTest.OnlyTheLatestDirectoryOfANodeKeepsItsProof` and the script `earlier_directory_votes_with_stale_proof`.
+`RestartProofTest.OnlyTheLatestDirectoryOfANodeKeepsItsProof`, `ClusterIdentity.EarlierDirectoryOfNodeLosesItsRestartProof` with a deliberate bug, and the script `earlier_directory_votes_with_stale_proof`.
 
 ## Cost
 

@@ -37,7 +37,7 @@ the other data nodes after the isolation, and lost the keys in 3 of 3 runs witho
 ## Tests
 
 `Suspension.*` and `SuspensionFaults.*`, with `bug_lead_unverified_member`, `bug_observe_with_local_clock` and `bug_grant_lease_before_lead`, and
-the script `suspended_primary_continues_with_reverted_member`.
+the script `suspended_primary_continues_with_reverted_member`. Each of the two outages above has a scenario with a deliberate bug too.
 
 ## Cost
 

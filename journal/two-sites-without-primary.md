@@ -25,3 +25,4 @@ In `site_reboot_during_site_outage_stops_shard`, B reboots together with its tie
 and [member-exclusion.md](member-exclusion.md#what-stays-blocked) have the two runs that cannot be told apart, for this case and the related ones.
 
 In all of them, `force-recover` loses nothing if nobody has restored a disk or a machine.
+`status` says so, and names the member that cannot prove its log. `status_explains_restart_of_hung_member` and `status_explains_reboot_during_site_outage` follow that advice, and read the last write back.

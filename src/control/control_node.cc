@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "control/election_order.h"
 #include "control/planning/trimming.h"
+#include "control/removed_log_nodes.h"
 #include "control/topology_builder.h"
 #include "shard/shard.h"
 
@@ -357,7 +358,8 @@ void ControlNode::schedule_update() {
 
 void ControlNode::run_update() {
   last_update_time_ = MonotonicClock::now();
-  if (has_unpublished_map()) forget_removed_nodes();
+  if (has_unpublished_map())
+    forget_removed_log_nodes(get_map(), mapped_node_names_, configuration_);
   const ClusterMap& map = get_map();
   const std::vector<NodeRecord> nodes = list_nodes();
   peers_.require_version(map.get_required_version());
@@ -374,17 +376,6 @@ void ControlNode::run_update() {
   report_pauses();
   exchange_.publish_status();
   system_shard_.schedule_planning();
-}
-
-// An election would otherwise wait for a retired log node as a witness.
-void ControlNode::forget_removed_nodes() {
-  const ClusterMap& map = get_map();
-  if (!map.is_initialized()) return;
-  std::erase_if(configuration_.nodes, [&](const config::NodeConfiguration& node) {
-    return node.role == config::NodeRole::kLog && mapped_node_names_.contains(node.name) &&
-           !map.nodes.contains(node.name);
-  });
-  for (const auto& [name, node] : map.nodes) mapped_node_names_.insert(name);
 }
 
 void ControlNode::check_copy_sizes() {

@@ -99,7 +99,6 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void schedule_update();
   void run_update();
   void run_tick();
-  void forget_removed_nodes();
   void report_pauses();
   void report_system_log();
   void publish_topology();

@@ -289,7 +289,17 @@ class Diagnosis {
           "restart the data nodes, and see `keelkv cluster force-recover`");
     }
     if (!view_.find_primary(id)) return explain_missing_primary(id, members);
+    const auto missing_member =
+        std::ranges::find(members, MemberHealth::kUnreachable, &log::MemberStatus::health);
     for (const log::MemberStatus& member : members) {
+      if (missing_member != members.end() && view_.get_node(member.node.name).is_behind &&
+          get_member_lag(*view_.find_newest_copy(id)->status, member) > 0) {
+        add_shard_problem(
+            id,
+            fmt::format("writes wait until the log member on {} has caught up", member.node.name),
+            fmt::format("start or reconnect {}, or wait; neither loses a write",
+                        missing_member->node.name));
+      }
       if (is_member_lagging(view_, id, member)) {
         add_shard_problem(id, fmt::format("the log member on {} is far behind", member.node.name),
                           "check that node's disk and network; the member moves if another log "
@@ -334,6 +344,15 @@ class Diagnosis {
           "start or reconnect {}; only if that is impossible, see `keelkv cluster "
           "force-recover`",
           fmt::join(missing_nodes, " and "));
+      if (missing_nodes.size() == 1 && nodes[MemberHealth::kDamaged].empty()) {
+        descriptions.back() += fmt::format(
+            "; nothing proves that the log on {} is current, as after a reboot, a hang or a "
+            "suspension",
+            fmt::join(nodes[MemberHealth::kRecovering], " and "));
+        // Only a silent witness could know later members.
+        if (!lacks_witnesses(state_))
+          advice += ", which loses nothing unless a disk or machine was restored from an old copy";
+      }
     } else if (nodes[MemberHealth::kDamaged].size() > 1) {
       advice = "more than one member has lost data; see `keelkv cluster force-recover`";
     } else if (nodes[MemberHealth::kVoting].size() < log::kQuorumSize &&

@@ -23,7 +23,14 @@ Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Endpoint
       bind(socket.get(), address.get_pointer(), address.size) != 0 ||
       listen(socket.get(), kBacklogConnections) != 0) {
     const int error_number = errno;
-    return make_system_error(error_number, "listen on " + format_endpoint(endpoint));
+    auto failure = make_system_error(error_number, "listen on " + format_endpoint(endpoint));
+    if (error_number == EADDRINUSE) {
+      failure.error().message += fmt::format(
+          "; `ss -tanp 'sport = {}'` shows the socket, which must close first. To keep outgoing "
+          "connections off the port, add it to the sysctl net.ipv4.ip_local_reserved_ports",
+          endpoint.port);
+    }
+    return failure;
   }
   return std::make_unique<Listener>(loop, std::move(socket), std::move(callback));
 }

@@ -23,8 +23,11 @@ std::string make_node_name(std::string_view role, std::size_t node_index) {
 
 Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     : options_(std::move(options)), scheduler_(seed) {
-  for (std::size_t index = 0; index < options_.log_nodes_per_site * log::kMemberCount; ++index) {
-    const log::NodeAddress address{make_node_name("log", index), make_site_name(index)};
+  std::vector<log::NodeAddress> addresses(options_.log_nodes_per_site * log::kMemberCount);
+  for (std::size_t index = 0; index < addresses.size(); ++index)
+    addresses[index] = {make_node_name("log", index), make_site_name(index)};
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    const log::NodeAddress& address = addresses[index];
     log::LogServiceOptions service_options{
         .node_name = address.name,
         .machine_id = make_machine_id(compute_checksum(address.name)),
@@ -38,7 +41,8 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
             [this, index](ShardId shard_id, const log::NodeAddress& peer) {
               get_log_node(index).copy_segments(shard_id, find_log_node(peer.name));
             },
-        .min_segment_copy_bytes = 1};
+        .min_segment_copy_bytes = 1,
+        .log_nodes = addresses};
     log_nodes_.push_back(std::make_unique<SimulatedLogNode>(
         scheduler_, network_, address, std::move(service_options), options_.max_clock_rate_error));
   }
@@ -52,8 +56,7 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     data_nodes_.push_back(std::make_unique<SimulatedDataNode>(
         scheduler_, network_, index, std::move(client_options), options_.max_clock_rate_error));
     data_nodes_.back()->min_lease_duration = options_.min_lease_duration;
-    for (const auto& node : log_nodes_)
-      data_nodes_.back()->log_nodes.push_back(node->get_address());
+    data_nodes_.back()->log_nodes = addresses;
   }
 }
 
@@ -176,7 +179,9 @@ std::optional<StoredSnapshot> Cluster::download_snapshot(const SimulatedDataNode
                                                          ShardId shard_id) {
   log::Position position;
   for (SimulatedLogNode* member : list_current_members(shard_id)) {
-    if (network_.is_cut(member->get_address().name, node.get_name())) continue;
+    if (network_.is_cut(member->get_address().name, node.get_name()) ||
+        !member->find_log(shard_id)->has_intact_snapshot())
+      continue;
     position = std::max(position, member->find_log(shard_id)->get_snapshot_position());
   }
   if (position.lsn == 0) return std::nullopt;

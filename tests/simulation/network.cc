@@ -168,6 +168,14 @@ void SimulatedEnvironment::reset_local_connections() {
   }
 }
 
+void SimulatedEnvironment::reset_remote_connections() {
+  for (const auto& [id, connection] : connections_) {
+    const auto& [destination, socket] = connection;
+    if (socket && socket->sides[kClientSide].node.site != socket->sides[kServerSide].node.site)
+      network_.close_side(socket, destination ? kClientSide : kServerSide, true);
+  }
+}
+
 void SimulatedEnvironment::abandon_connection(log::ConnectionId connection,
                                               std::vector<std::string> messages, Duration delay) {
   const auto socket = connections_.extract(connection).mapped().socket;

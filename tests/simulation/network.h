@@ -82,6 +82,8 @@ class SimulatedEnvironment final : public log::Environment {
   void reset_random_connection();
   // Resets the outgoing connections that stay inside the site.
   void reset_local_connections();
+  // Resets the connections to and from other sites.
+  void reset_remote_connections();
   // Its outgoing connections then lose, duplicate and reorder nothing, like TCP.
   void disable_message_faults() { has_message_faults_ = false; }
   // Closes an outgoing connection without telling the peer, which gets `messages` after `delay`.

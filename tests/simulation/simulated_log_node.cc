@@ -1,5 +1,7 @@
 #include "simulation/simulated_log_node.h"
 
+#include "base/check.h"
+
 namespace keelkv::simulation {
 namespace {
 
@@ -41,8 +43,7 @@ SimulatedLogNode::SimulatedLogNode(Scheduler& scheduler, Network& network, log::
       service_options_(std::move(service_options)),
       max_clock_rate_error_(max_clock_rate_error),
       clock_(std::in_place, scheduler, max_clock_rate_error),
-      disk_(scheduler.draw_integer()),
-      proof_(std::in_place) {}
+      disk_(scheduler.draw_integer()) {}
 
 SimulatedLogNode::~SimulatedLogNode() = default;
 
@@ -75,6 +76,11 @@ void SimulatedLogNode::start() {
                    process.storage->get_incarnation() & 0xFFFF);
   log::LogServiceOptions service_options = service_options_;
   service_options.run_id = scheduler_.draw_integer() | 1;
+  has_refused_directory_ = false;
+  service_options.handle_foreign_directory = [this, &process](const Error&) {
+    has_refused_directory_ = true;
+    process.disk_thread.schedule({}, [this] { kill(); });
+  };
   auto service =
       log::LogService::create(std::move(service_options), *process.storage, process.environment);
   if (!service) {
@@ -102,19 +108,31 @@ void SimulatedLogNode::reset_random_connection() {
   if (is_running()) process_->environment.reset_random_connection();
 }
 
+void SimulatedLogNode::reset_remote_connections() {
+  if (is_running()) process_->environment.reset_remote_connections();
+}
+
 void SimulatedLogNode::request_poll() {
   if (is_running()) process_->environment.request_poll();
 }
 
 Status SimulatedLogNode::bind_to_cluster(const std::string& cluster_id) {
-  return process_->storage->bind_to_cluster(cluster_id);
+  KEELKV_RETURN_IF_ERROR(process_->storage->bind_to_cluster(cluster_id));
+  log::supersede_other_proofs(*proof_, cluster_id, address_.name,
+                              [this](const auto& visit) { visit(*other_proof_); });
+  return {};
+}
+
+void SimulatedLogNode::finalize_upgrade() {
+  process_->storage->raise_cluster_version(kNewestClusterVersion);
 }
 
 void SimulatedLogNode::lose_power() {
   if (is_running()) process_->environment.go_silent();
   kill();
   disk_.lose_power();
-  proof_.emplace();
+  proof_ = std::make_unique<log::RestartProof>();
+  other_proof_ = std::make_unique<log::RestartProof>();
   clock_.emplace(scheduler_, max_clock_rate_error_);
 }
 
@@ -148,7 +166,23 @@ void SimulatedLogNode::restore_machine(const MachineImage& image) {
   proof_->synced_sequence = image.synced_sequence;
 }
 
-void SimulatedLogNode::resume_image_after(Duration duration) {
+void SimulatedLogNode::remove_cluster_id() {
+  kill();
+  log::ManifestFiles files(disk_);
+  log::Manifest manifest = files.load().value();
+  manifest.cluster_id.clear();
+  manifest.tracks_cluster_id = false;
+  KEELKV_CHECK(files.store(manifest));
+}
+
+void SimulatedLogNode::switch_directory() {
+  kill();
+  if (!other_disk_) other_disk_ = disk_;
+  std::swap(disk_, *other_disk_);
+  std::swap(proof_, other_proof_);
+}
+
+void SimulatedLogNode::resume_image_after(Duration duration, bool keeps_local_connections) {
   scheduler_.schedule(duration,
                       [this, duration, image = copy_machine(), time = clock_->get_time()] {
                         restore_machine(image);
@@ -160,7 +194,9 @@ void SimulatedLogNode::resume_image_after(Duration duration) {
                         scheduler_.trace("{} resumes from its image", address_.name);
                       });
   image_process_ = std::move(process_);
-  image_process_->environment.close_connections();
+  SimulatedEnvironment& environment = image_process_->environment;
+  keeps_local_connections ? environment.reset_remote_connections()
+                          : environment.close_connections();
   image_process_->thread.pause_for(duration);
   image_process_->disk_thread.pause_for(duration);
   start();
@@ -211,6 +247,17 @@ bool SimulatedLogNode::trim_to_snapshot(ShardId shard_id) {
   scheduler_.trace("{} trims shard {} to lsn {}", address_.name, shard_id, log->get_start().lsn);
   process_->service->handle_snapshot_stored(shard_id);
   return true;
+}
+
+void SimulatedLogNode::corrupt_snapshot(ShardId shard_id) {
+  log::DiskLog& log = *find_log(shard_id);
+  log.mark_snapshot_corrupt(log.get_contents().get_snapshot()->file_id);
+  process_->service->handle_snapshot_stored(shard_id);
+}
+
+void SimulatedLogNode::corrupt_first_entry(ShardId shard_id) {
+  const log::LogManifest& manifest = find_log(shard_id)->get_contents().get_manifest();
+  disk_.flip_bit(log::get_segment_file_name(shard_id, manifest.segments.front().file_id), 0);
 }
 
 void SimulatedLogNode::copy_segments(ShardId shard_id, SimulatedLogNode& source) {

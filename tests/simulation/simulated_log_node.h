@@ -37,11 +37,15 @@ class SimulatedLogNode {
   void kill();
   void pause_for(Duration duration);
   void reset_random_connection();
+  void reset_remote_connections();
   // Runs the timers that a jump of the clock has made due.
   void request_poll();
 
-  // Stands in for a LogNodeStatusRequest. Precondition: the node is running.
+  // These stand in for a LogNodeStatusRequest. Precondition: the node is running.
   Status bind_to_cluster(const std::string& cluster_id);
+  void finalize_upgrade();
+  // Returns true if the last process has stopped because its directory failed the IdentityCheck.
+  bool has_refused_directory() const { return has_refused_directory_; }
 
   // Stops the node and loses its unsynced writes, its restart proof and its clock.
   void lose_power();
@@ -63,9 +67,14 @@ class SimulatedLogNode {
   void wipe_disk();
   void restore_disk(const log::SimulatedFileSystem& image);
   void restore_machine(const MachineImage& image);
+  // Rewrites the manifest as release 0.3 does, without a cluster ID.
+  void remove_cluster_id();
+  // Alternates between two directories with separate restart proofs. The second starts as a copy.
+  void switch_directory();
   // Continues with a new process. After `duration`, the machine resumes from its present state: the
   // disk, the process and both clocks. Precondition: the node is running.
-  void resume_image_after(Duration duration);
+  // `keeps_local_connections` stands for an image of the whole site.
+  void resume_image_after(Duration duration, bool keeps_local_connections = false);
   log::SimulatedFileSystem copy_disk() const { return disk_; }
   MachineImage copy_machine() const {
     return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence};
@@ -86,6 +95,10 @@ class SimulatedLogNode {
   bool store_snapshot(ShardId shard_id, log::Position position);
   bool trim_to_snapshot(ShardId shard_id);
 
+  // Precondition of both: the node is running, and has that snapshot or entry on its disk.
+  void corrupt_snapshot(ShardId shard_id);
+  void corrupt_first_entry(ShardId shard_id);
+
   // Stands in for the SegmentCopier: lists, downloads and adopts segments after random delays.
   void copy_segments(ShardId shard_id, SimulatedLogNode& source);
 
@@ -105,7 +118,10 @@ class SimulatedLogNode {
   const double max_clock_rate_error_;
   std::optional<Clock> clock_;
   log::SimulatedFileSystem disk_;
-  std::optional<log::RestartProof> proof_;
+  std::unique_ptr<log::RestartProof> proof_ = std::make_unique<log::RestartProof>();
+  std::optional<log::SimulatedFileSystem> other_disk_;  // See switch_directory().
+  std::unique_ptr<log::RestartProof> other_proof_ = std::make_unique<log::RestartProof>();
+  bool has_refused_directory_ = false;
   std::uint64_t start_count_ = 0;
   Duration disk_stall_end_{};
   bool loses_power_on_failure_ = false;

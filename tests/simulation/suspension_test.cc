@@ -57,6 +57,12 @@ class Suspension : public MutatedLogScenario {
     cluster_->set_site_isolated("a", false);
   }
 
+  void isolate_site_c_without_tie_breaker() {
+    get_data_node(kSiteB).kill();
+    cluster_->set_site_isolated("c", true);
+    run_for(4s);
+  }
+
   void restart_holder_later() {
     run_for(10s);
     get_log_node(kSiteC).start();
@@ -147,6 +153,114 @@ TEST_P(Suspension, MemberThatResumesFromImageNeedsThirdMember) {
   restart_holder_later();
 }
 
+TEST_P(Suspension, CopyDoesNotCorrectClockOfResumedMember) {
+  start_with_bug("bug_correct_unobserved_clock");
+  get_log_node(kSiteB).resume_image_after(kMissedTime + 1s);
+  run_for(1s);
+  get_data_node(kSiteA).kill();
+  commit_without_site_a();
+  end_isolation();
+  run_for(1s);
+  restart_data_nodes();
+  restart_holder_later();
+}
+
+TEST_P(Suspension, CopyCorrectsDriftOfMemberThatStayedConnected) {
+  start_with_bug("bug_keep_clock_drift", {}, {.mean_write_interval = 20ms});
+  cluster_->set_site_isolated("c", true);
+  for (int count = 0; count < 150; ++count) {
+    get_log_node(kSiteC).get_clock().stop_for(9ms);
+    get_log_node(kSiteC).get_clock().shift_unix_time(-9);
+    run_for(100ms);
+  }
+  get_log_node(kSiteA).pause_for(12s);
+  get_data_node(kSiteA).pause_for(12s);
+  run_for(3s);
+  cluster_->set_site_isolated("c", false);
+  require(commits_within(8s), "sites b and c elect a leader");
+  get_log_node(kSiteC).get_clock().reset_unix_time();
+}
+
+TEST_P(Suspension, SiteThatResumesFromImagesNeedsThirdMember) {
+  start_with_bug("bug_observe_within_resumed_site");
+  get_log_node(kSiteB).resume_image_after(kMissedTime, /*keeps_local_connections=*/true);
+  // The suspended node stands for its image, whose connections to other sites are broken.
+  suspend_machine(get_data_node(kSiteB), kMissedTime);
+  for (const std::size_t index : {kSiteA, kSiteC}) get_log_node(index).reset_remote_connections();
+  get_data_node(kSiteA).kill();
+  // Data-b1 and log-a1 receive nothing that site c sends meanwhile.
+  Network& network = cluster_->get_network();
+  network.cut_path("data-c1", "log-a1");
+  network.cut_path("log-c1", "data-b1");
+  cluster_->set_site_isolated("a", true);
+  const Lsn commit_lsn = get_history().get_commit_lsn();
+  run_for(kMissedTime - 500ms);
+  ASSERT_GT(get_history().get_commit_lsn(), commit_lsn + 100);
+  get_data_node(kSiteC).kill();
+  get_log_node(kSiteC).kill();
+  cluster_->set_site_isolated("a", false);
+  run_for(8s);
+  network.restore_path("data-c1", "log-a1");
+  network.restore_path("log-c1", "data-b1");
+  get_log_node(kSiteC).start();
+}
+
+// Log-a1 is cut off after its first Lead, and before the leader has sent it the time.
+TEST_P(Suspension, RestartedMemberShowsMissedTimeWithItsWallClock) {
+  start_with_bug("bug_report_no_time_after_first_leader");
+  get_log_node(kSiteB).resume_image_after(kMissedTime + 1300ms);
+  run_for(1s);
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteA).start();
+  run_for(300ms);
+  get_data_node(kSiteA).kill();
+  commit_without_site_a();
+  end_isolation();
+  run_for(1s);
+  get_data_node(kSiteA).start(*application_);
+  restart_holder_later();
+}
+
+TEST_P(Suspension, PausedProcessHasMissedNoTime) {
+  start_with_bug("bug_take_time_from_delayed_watch", {}, {.mean_write_interval = 20ms});
+  get_log_node(kSiteB).pause_for(3s);
+  // Each change sends a Watch.
+  for (const bool needs_acknowledgements : {true, false}) {
+    get_session(kSiteA).set_needs_acknowledgements(needs_acknowledgements);
+    run_for(10ms);
+  }
+  for (const auto& node : cluster_->get_data_nodes()) node->kill();
+  get_log_node(kSiteC).kill();
+  run_for(4s);
+  restart_data_nodes();
+  require(commits_within(5s), "log-a1 and log-b1 elect a leader");
+  get_log_node(kSiteC).start();
+}
+
+TEST_P(Suspension, ClockJumpEndsNoObservationOnIntactConnection) {
+  // The observation has to suffice, as it does if the copy notices the jump before it can correct
+  // it.
+  scope_.enable_bug("bug_keep_clock_drift");
+  start_with_bug("bug_end_observation_on_intact_connection", {}, {.mean_write_interval = 20ms});
+  isolate_site_c_without_tie_breaker();
+  get_log_node(kSiteA).get_clock().jump_by(60s);
+  run_for(2s);
+  require(commits_within(5s), "the shard serves");
+  cluster_->set_site_isolated("c", false);
+}
+
+TEST_P(Suspension, WallClockStepDuringRestartEndsNoObservation) {
+  start_with_bug("bug_take_wall_clock_step_for_suspension", {}, {.mean_write_interval = 20ms});
+  isolate_site_c_without_tie_breaker();
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteB).get_clock().shift_unix_time(5000);
+  get_log_node(kSiteB).start();
+  run_for(2s);
+  require(commits_within(5s), "the shard serves");
+  get_log_node(kSiteB).get_clock().reset_unix_time();
+  cluster_->set_site_isolated("c", false);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Suspension, testing::Bool(), Suspension::get_run_name);
 
 // Site a misses the commits of sites b and c. Log-b1 then forgets them, and log-c1 returns late.
@@ -206,10 +320,63 @@ TEST(SuspensionFaults, HistoryIsConsistentAndRecovers) {
   expect_seeds_pass({.first = 0, .count = 50}, run_with_suspension);
 }
 
+// Site a misses the commits of log-b1 and site c. Site b then resumes from images.
+RunResult run_with_resumed_site(std::uint64_t seed) {
+  // The lease thread usually deposes a resumed leader first, but the worker's rules have to
+  // suffice.
+  InjectionScope::get_current().enable_bug("bug_ignore_missed_time_in_renewal");
+  // Two machines with stopped clocks could confirm a stale read in any other mode.
+  Cluster cluster(seed, {.client = {.read_mode = ReadMode::kQuorum}});
+  Scheduler& scheduler = cluster.get_scheduler();
+  Network& network = cluster.get_network();
+  network.conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
+  RecordApplication application(cluster, {.mean_write_interval = 20ms});
+  cluster.start(application);
+  scheduler.run_until(3s);
+  if (SimulatedDataNode* leader = cluster.find_leader(kShardId); scheduler.draw_chance(0.5))
+    leader->get_application().start_handover(kShardId, "data-b1");
+  scheduler.run_until(scheduler.draw_duration(1s, 2s));
+
+  const Duration missed_time = scheduler.draw_duration(3s, 8s);
+  SimulatedLogNode& holder = cluster.get_log_node(kSiteC);
+  cluster.get_log_node(kSiteB).resume_image_after(missed_time, /*keeps_local_connections=*/true);
+  suspend_machine(cluster.get_data_node(kSiteB), missed_time);
+  for (const std::size_t index : {kSiteA, kSiteC})
+    cluster.get_log_node(index).reset_remote_connections();
+  network.cut_path("data-c1", "log-a1");
+  network.cut_path("data-a1", "log-b1");
+  cluster.set_site_isolated("a", true);
+  // If data-a1 still reaches log-c1, it tells log-a1 the new epoch, and a resumed leader
+  // reconfigures.
+  scheduler.schedule(missed_time - 1s + scheduler.draw_duration({}, 1300ms),
+                     [&cluster] { cluster.set_site_isolated("a", false); });
+  scheduler.run_until(missed_time - 200ms);
+
+  cluster.get_data_node(kSiteC).kill();
+  scheduler.draw_chance(0.5) ? holder.kill() : holder.lose_power();
+  scheduler.run_until(scheduler.draw_log_uniform_duration(500ms, 5s));
+  holder.start();
+  scheduler.run_until(3s);
+  network.restore_path("data-c1", "log-a1");
+  network.restore_path("data-a1", "log-b1");
+  cluster.get_data_node(kSiteC).start(application);
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+TEST(SuspensionFaults, ResumedSiteLosesNoCommit) {
+  expect_seeds_pass({.first = 0, .count = 20}, run_with_resumed_site);
+}
+
 TEST(SuspensionFaults, BugsAreFound) {
   for (const char* bug :
        {"bug_lead_unverified_member", "bug_observe_with_local_clock", "bug_ignore_missed_time"}) {
     expect_bug_is_found(bug, 500, run_with_suspension);
+  }
+  for (const char* bug :
+       {"bug_observe_within_resumed_site", "bug_trust_verification_before_clock_check"}) {
+    expect_bug_is_found(bug, 500, run_with_resumed_site);
   }
 }
 

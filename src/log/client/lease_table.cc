@@ -104,8 +104,10 @@ void Lease::compare_clocks(const LeaseResult& result, MonotonicTime now) {
   if (member == membership_.end()) return;
   ClockReading& reading = clock_readings_[member - membership_.begin()];
   const ClockReading previous = std::exchange(reading, make_clock_reading(result));
-  if (has_local_clock_missed_time(previous, reading, /*uses_wall_clock=*/false, now))
+  if (has_local_clock_missed_time(previous, reading, /*uses_wall_clock=*/false, now) &&
+      !reach_injection_point("bug_ignore_missed_time_in_renewal")) {
     has_missed_time_ = true;
+  }
 }
 
 bool Lease::check_confirmation(const ConfirmationResult& result) {

@@ -89,7 +89,9 @@ bool MemberTracker::record_answer(ConnectionId connection, const LeaseResult& re
   if (peer == nullptr || result.send_time < peer->reading.request_time) return false;
   const ClockReading previous = std::exchange(peer->reading, make_clock_reading(result));
   const bool has_reconnected = previous.request_time < peer->connection_time;
-  const bool uses_wall_clock = has_reconnected && !has_independent_clocks(*peer);
+  const bool uses_wall_clock =
+      has_reconnected && (!has_independent_clocks(*peer) ||
+                          reach_injection_point("bug_take_wall_clock_step_for_suspension"));
   if (has_local_clock_missed_time(previous, peer->reading, uses_wall_clock, now))
     handle_missed_time(previous.request_time, now);
   // A partition that rejects connections looks like stopped processes, but the revert still shows.
@@ -111,6 +113,8 @@ void MemberTracker::handle_connection_change(ConnectionId connection) {
   Peer* peer = find_peer(connection);
   if (peer == nullptr) return;
   const MonotonicTime now = context_.get_environment().get_time();
+  peer->is_observed_on_connection = false;
+  peer->min_shard_time = 0;
   if (context_.is_connected(connection)) {
     peer->answered_time = peer->connection_time = now;
     peer->is_verified = false;
@@ -184,6 +188,7 @@ bool MemberTracker::update() {
   update_membership();
   update_peers();
   start_observations();
+  correct_clock_drift();
   next_observation_time_ = {};
   return true;
 }
@@ -263,7 +268,7 @@ MemberFlags MemberTracker::find_unobserved_members() const {
   return was_unobserved;
 }
 
-MemberFlags MemberTracker::find_members_with_missed_time() const {
+MemberFlags MemberTracker::find_members_with_missed_time(bool includes_verified) const {
   std::array<const Peer*, kMemberCount> peers{};
   std::int64_t max_offset_ms = std::numeric_limits<std::int64_t>::min();
   for (std::size_t index = 0; index < kMemberCount; ++index) {
@@ -273,8 +278,8 @@ MemberFlags MemberTracker::find_members_with_missed_time() const {
     max_offset_ms = std::max(max_offset_ms, peer->shard_time_offset_ms);
   }
   MemberFlags has_missed_time{};
-  std::ranges::transform(peers, has_missed_time.begin(), [max_offset_ms](const Peer* peer) {
-    return peer != nullptr && !peer->is_verified &&
+  std::ranges::transform(peers, has_missed_time.begin(), [=](const Peer* peer) {
+    return peer != nullptr && (includes_verified || !peer->is_verified) &&
            max_offset_ms - peer->shard_time_offset_ms > kMaxMissedTime / 1ms &&
            !reach_injection_point("bug_ignore_missed_time");
   });
@@ -301,8 +306,9 @@ void MemberTracker::add_observations(ElectionInput& input) const {
     is_complete &= !has_restarted || checked_reports[index] != nullptr;
   }
   if (!is_complete) input.was_unobserved.fill(true);
-  input.has_missed_time = find_members_with_missed_time();
   input.conflict = conflict_;
+  input.has_missed_time = find_members_with_missed_time(
+      !is_complete && !reach_injection_point("bug_trust_verification_before_clock_check"));
 }
 
 bool MemberTracker::is_awaiting_verification(ConnectionId connection) const {
@@ -462,16 +468,16 @@ bool MemberTracker::has_independent_clocks(const Peer& reconnected) const {
 }
 
 // The local clock has missed time after `start_time`. An observation continues only if a connection
-// from before then answers again. One within this machine proves nothing, because both of its ends
-// may have resumed from a memory image.
+// from before then answers again. One within this site proves nothing, because both of its ends
+// may have resumed from memory images.
 void MemberTracker::handle_missed_time(MonotonicTime start_time, MonotonicTime now) {
   reach_injection_point("log_copy_missed_time");
   resumption_time_ = now;
-  const LogClientOptions& options = context_.get_options();
   for (Peer& peer : peers_) {
     if (context_.is_connected(peer.connection.get_id()) && peer.connection_time <= start_time &&
-        (peer.node.site != options.site ||
-         are_different_machines(peer.reading.machine_id, options.machine_id))) {
+        !reach_injection_point("bug_end_observation_on_intact_connection") &&
+        (peer.node.site != context_.get_options().site ||
+         reach_injection_point("bug_observe_within_resumed_site"))) {
       peer.answered_time = MonotonicTime::min();
     } else {
       peer.is_observed = peer.is_verified = false;
@@ -500,7 +506,7 @@ void MemberTracker::start_observations() {
     if (reports[index] == nullptr || reports[index]->leader_epoch == 0 || has_missed_time[index])
       continue;
     Peer& peer = get_peer((*membership_)[index]);
-    peer.is_observed = true;
+    peer.is_observed = peer.is_observed_on_connection = true;
     peer.unanswered_attempt_count =
         context_.get_environment().count_unanswered_attempts(peer.connection.get_id());
   }
@@ -526,6 +532,44 @@ void MemberTracker::update_conflict() {
   for (Peer& peer : peers_) {
     if (conflict_->node_names.contains(peer.node.name))
       peer.conflicting_status = std::exchange(peer.status, std::nullopt);
+  }
+}
+
+// A revert breaks a member's connections to other machines. A member that has fallen behind while
+// one stayed open has therefore only drifted, and may take the other member's time from it.
+void MemberTracker::correct_clock_drift() {
+  const MemberReports reports = get_checked_reports();
+  const Peer* latest = nullptr;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] == nullptr || reports[index]->shard_time == 0) continue;
+    const Peer& peer = get_peer((*membership_)[index]);
+    if (latest == nullptr || peer.shard_time_offset_ms > latest->shard_time_offset_ms)
+      latest = &peer;
+  }
+  // Missed time blocks no election by all three members, and a leader sends a better time.
+  const auto has_lease = [](const LogStatus* status) {
+    return status != nullptr && status->lease.is_unexpired();
+  };
+  const bool is_needed = latest != nullptr && std::ranges::count(reports, nullptr) > 0 &&
+                         std::ranges::count_if(reports, has_lease) < std::ptrdiff_t{kQuorumSize};
+  for (Peer& peer : peers_) {
+    const UnixMilliseconds previous_time = std::exchange(peer.min_shard_time, 0);
+    // Other copies measure a slightly different lag, so half of their limit counts.
+    if (!is_needed || !peer.status || peer.status->shard_time == 0 ||
+        latest->shard_time_offset_ms - peer.shard_time_offset_ms <= kMaxMissedTime / 2 / 1ms) {
+      continue;
+    }
+    const LogClientOptions& options = context_.get_options();
+    const bool is_on_other_machine =
+        peer.node.site != options.site ||
+        are_different_machines(peer.reading.machine_id, options.machine_id);
+    const bool has_only_drifted =
+        (peer.is_observed_on_connection && is_observed(peer) && is_on_other_machine) ||
+        reach_injection_point("bug_correct_unobserved_clock");
+    if (!has_only_drifted || reach_injection_point("bug_keep_clock_drift")) continue;
+    // The time is not extrapolated, so the local clock cannot put it too far ahead.
+    peer.min_shard_time = latest->status->shard_time;
+    if (peer.min_shard_time != previous_time) schedule_watch(peer.connection.get_id());
   }
 }
 
@@ -616,7 +660,8 @@ void MemberTracker::summarize_snapshots(SessionStatus& summary) const {
     const LogStatus* status = reports[index];
     if (status == nullptr ||
         (status->is_snapshot_corrupt && has_intact_history && status->snapshot.lsn > intact_lsn &&
-         status->snapshot <= find_latest_end(*membership_, reports))) {
+         status->snapshot <= find_latest_end(*membership_, reports) &&
+         !reach_injection_point("bug_require_corrupt_snapshot"))) {
       continue;
     }
     summary.members[index].snapshot_lsn = status->snapshot.lsn;

@@ -36,6 +36,9 @@ class MemberTracker {
     MonotonicTime reading_arrival_time;
     // This is LogStatus::shard_time minus the local elapsed-time clock at its arrival.
     std::int64_t shard_time_offset_ms = 0;
+    // The copy has started an observation since `connection_time`.
+    bool is_observed_on_connection = false;
+    UnixMilliseconds min_shard_time = 0;  // See Watch::min_shard_time.
     // A revert of the node's machine after this time would have broken the connection.
     MonotonicTime connection_time = MonotonicTime::min();
     // The copy has established, as a leader and since `connection_time`, that the node has
@@ -93,6 +96,7 @@ class MemberTracker {
       watch.is_member = membership_ && find_member_index(*membership_, peer.node.name);
       watch.cluster_id = context_.get_cluster_id();
       watch.sync_mark = peer.sync_mark;
+      watch.min_shard_time = peer.min_shard_time;
       context_.send(connection, shard_id_, watch);
     }
   }
@@ -116,7 +120,7 @@ class MemberTracker {
   MemberFlags find_unobserved_members() const;
   // Returns the members whose elapsed-time clock has counted less than another member's since a
   // leader last sent them its time. Their machines may have resumed from a memory image.
-  MemberFlags find_members_with_missed_time() const;
+  MemberFlags find_members_with_missed_time(bool includes_verified = false) const;
   MemberFlags find_unverified_members(const MemberReports& reports) const;
   // Sets `was_unobserved`, `has_missed_time` and `conflict` of `input`.
   void add_observations(ElectionInput& input) const;
@@ -150,6 +154,7 @@ class MemberTracker {
   MemberReports get_checked_reports() const;
   void start_observations();
   void update_conflict();
+  void correct_clock_drift();
   void update_membership();
   void update_peers();
   void summarize_snapshots(SessionStatus& summary) const;

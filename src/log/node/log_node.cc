@@ -9,7 +9,6 @@
 #include "base/logging.h"
 #include "base/random.h"
 #include "config/peer_context.h"
-#include "io/blocking_peer_channel.h"
 #include "io/http_server.h"
 #include "io/prometheus.h"
 #include "io/reservation_service.h"
@@ -38,8 +37,6 @@ constexpr std::size_t kRebuildRequestBytes = kMiB;
 constexpr std::size_t kMaxWritebackThreadCount = 8;
 constexpr double kLoadBytesPerSecond = 2 * kMiB;
 constexpr Duration kShutdownTimeout = 5s;
-constexpr Duration kVersionQueryTimeout = 1s;
-constexpr Duration kVersionQueryInterval = 50ms;
 
 void start_thread(const char* name, std::function<void()> function) {
   std::thread([name, function = std::move(function)] {
@@ -83,16 +80,18 @@ class LogNode final : private ProtocolHandler {
   }
 
   [[noreturn]] void run() {
-    may_serve_logs_ = !storage_->predates_cluster_ids();
     start_thread("bulk", [this] {
-      wait_for_unfinalized_cluster();
+      may_serve_logs_.wait(false);
       bulk_server_->run();
     });
     start_thread("snapshot-sync", [this] {
       may_serve_logs_.wait(false);
       synchronizer_->run();
     });
-    start_thread("repair", [this] { repairer_->run(); });
+    start_thread("repair", [this] {
+      may_serve_logs_.wait(false);
+      repairer_->run();
+    });
     start_thread("scrub", [this] { scrubber_->run(); });
     start_thread("file-check", [this] { handle_disk_failure(file_monitor_->wait_for_change()); });
     environment_.set_handler(*this);
@@ -124,6 +123,10 @@ class LogNode final : private ProtocolHandler {
     storage_->flush();
     const MonotonicTime deadline = service_->poll();
     storage_->flush();
+    if (!may_serve_logs_ && !service_->is_checking_identity()) {
+      may_serve_logs_ = true;
+      may_serve_logs_.notify_all();
+    }
     return deadline;
   }
 
@@ -192,6 +195,13 @@ class LogNode final : private ProtocolHandler {
                                   [this](ShardId shard, const NodeAddress& peer) {
                                     segment_copier_->start_copy(shard, get_peer_address(peer));
                                   }};
+    for (const config::NodeConfiguration& node : configuration_.nodes) {
+      if (node.role == config::NodeRole::kLog)
+        options.log_nodes.push_back({node.name, node.site, node.host, node.peer_port});
+    }
+    options.handle_foreign_directory = [this](const Error& error) {
+      refuse_directory_without_id(error.message);
+    };
     KEELKV_ASSIGN_OR_RETURN(service_,
                             LogService::create(std::move(options), *storage_, environment_));
     return {};
@@ -224,7 +234,7 @@ class LogNode final : private ProtocolHandler {
     KEELKV_RETURN_IF_ERROR(bulk_server_->listen(get_bulk_endpoint(endpoint)));
     KEELKV_ASSIGN_OR_RETURN(listener_, io::PeerListener::open(loop_, context_, endpoint));
     listener_->add_service(std::string(kLogServiceName), [this](const auto&, auto channel) {
-      if (may_serve_logs_) environment_.accept_channel(std::move(channel));
+      environment_.accept_channel(std::move(channel));
     });
     listener_->add_service(std::string(kLogNodeStatusService), [this](const auto&, auto channel) {
       accept_status_channel(std::move(channel));
@@ -253,10 +263,13 @@ class LogNode final : private ProtocolHandler {
 
   void answer_status_request(io::PeerChannel& channel, std::string_view frame) {
     const Result<LogNodeStatusRequest> request = decode<LogNodeStatusRequest>(frame);
-    if (request && storage_->predates_cluster_ids())
-      exit_if_finalized(request->required_version, "a data node");
+    if (request && storage_->predates_cluster_ids() &&
+        request->required_version >= ClusterVersion::k3) {
+      refuse_directory_without_id("a data node has finalized the upgrade");
+    }
+    // The node counts as unreachable until then, so no upgrade is finalized without it.
+    if (service_->is_checking_identity()) return;
     if (request) bind_to_cluster(request->cluster_id);
-    if (!storage_->predates_cluster_ids()) may_serve_logs_ = true;
     if (request && !request->is_map_unconfirmed) member_shards_ = request->member_shards;
     if (request && request->required_version <= kNewestClusterVersion) {
       context_.versions->require_cluster_version(request->required_version);
@@ -265,41 +278,12 @@ class LogNode final : private ProtocolHandler {
     if (channel.get_queued_bytes() < kMaxQueuedStatusBytes) channel.send_message(get_status());
   }
 
-  // Each log node has its cluster's ID before any stores version 3. A directory that predates
-  // cluster IDs is therefore acceptable only until then. Blocks until another node has answered.
-  void wait_for_unfinalized_cluster() {
-    while (!may_serve_logs_ && !query_stored_versions())
-      std::this_thread::sleep_for(kVersionQueryInterval);
-    may_serve_logs_ = true;
-    may_serve_logs_.notify_all();
-  }
-
-  // Returns false if the configuration has other log nodes, and none has answered.
-  bool query_stored_versions() const {
-    bool has_peer = false;
-    bool has_answer = false;
-    for (const config::NodeConfiguration& peer : configuration_.nodes) {
-      if (peer.role != config::NodeRole::kLog || peer.name == node_.name || may_serve_logs_)
-        continue;
-      has_peer = true;
-      io::BlockingPeerChannel channel(context_, {peer.name, peer.site, {peer.host, peer.peer_port}},
-                                      kLogNodeStatusService, kVersionQueryTimeout);
-      if (!channel.send_message(LogNodeStatusRequest{.is_map_unconfirmed = true})) continue;
-      const Result<LogNodeStatus> status = channel.receive_message<LogNodeStatus>();
-      if (!status || may_serve_logs_) continue;
-      exit_if_finalized(status->stored_version, fmt::format("log node {:?}", peer.name));
-      has_answer = true;
-    }
-    return has_answer || !has_peer;
-  }
-
-  void exit_if_finalized(ClusterVersion version, std::string_view source) const {
-    if (version < ClusterVersion::k3) return;
+  [[noreturn]] void refuse_directory_without_id(std::string_view reason) const {
     log_error(
-        "cannot use {:?}: its logs are from release 0.3 or earlier and have no cluster ID, but {} "
-        "has cluster version {}; the directory belongs to another cluster or predates the upgrade, "
-        "so start the node on an empty one",
-        node_.directory.native(), source, get_version_number(version));
+        "cannot use {:?}: its logs are from release 0.3 or earlier and have no cluster ID, and {}; "
+        "the directory belongs to another cluster or is an old copy, so check that the other sites "
+        "have the current logs, and start the node on an empty one",
+        node_.directory.native(), reason);
     std::_Exit(EXIT_FAILURE);
   }
 
@@ -407,7 +391,7 @@ class LogNode final : private ProtocolHandler {
   std::unique_ptr<DiskStorage> storage_;
   PeerEnvironment environment_;
   std::unique_ptr<LogService> service_;
-  std::atomic<bool> may_serve_logs_ = false;           // See wait_for_unfinalized_cluster().
+  std::atomic<bool> may_serve_logs_ = false;           // See LogService::is_checking_identity().
   std::optional<std::vector<ShardId>> member_shards_;  // See LogNodeStatusRequest.
 
   SnapshotRateController snapshot_rate_{configuration_.snapshots.max_write_bytes_per_second};

@@ -177,7 +177,8 @@ void HostedLog::handle_status_request(ConnectionId connection, const StatusReque
   }
   context_.sender.send(
       connection, shard_id_,
-      StatusResult{request.request_id, make_status(), context_.environment.get_time()});
+      StatusResult{request.request_id, make_status(), context_.environment.get_time(),
+                   context_.storage.is_cluster_id_required()});
 }
 
 void HostedLog::handle_append(ConnectionId connection, const Append& request,
@@ -222,7 +223,8 @@ void HostedLog::handle_prepare(ConnectionId connection, const Prepare& prepare) 
 }
 
 void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
-  if (are_different_clusters(watch.cluster_id, context_.storage.get_cluster_id())) {
+  if (are_different_clusters(watch.cluster_id, context_.storage.get_cluster_id()) &&
+      !reach_injection_point("bug_accept_watch_of_other_cluster")) {
     return context_.sender.send(connection, shard_id_, make_status());
   }
   acceptor_.record_reported_commit(watch.commit);
@@ -230,8 +232,14 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   const MonotonicTime now = context_.environment.get_time();
   if (watch.shard_time != 0 && watch.leader_epoch == acceptor_.get_accepted_epoch() &&
-      watcher->watch_time > now - kMaxLeaderWatchInterval && !context_.has_stalled_recently(now)) {
+      watcher->watch_time > now - kMaxLeaderWatchInterval &&
+      (!context_.has_stalled_recently(now) ||
+       reach_injection_point("bug_take_time_from_delayed_watch"))) {
     shard_time_offset_ms_ = watch.shard_time - now.time_since_epoch() / 1ms;
+  }
+  if (watch.min_shard_time != 0 && shard_time_offset_ms_) {
+    shard_time_offset_ms_ =
+        std::max(*shard_time_offset_ms_, watch.min_shard_time - now.time_since_epoch() / 1ms);
   }
   watcher->watch_time = now;
   watcher->gateway_lsn = watch.is_gateway ? watch.commit.lsn : Lsn();
@@ -292,7 +300,8 @@ void HostedLog::finish_disk_read(ConnectionId connection, ReadRequest request,
     // This may be the only log, so the member has to skip an unreadable entry through the snapshot.
     const bool is_in_snapshot =
         request.is_catch_up &&
-        acceptor_.get_log()->get_snapshot_position().lsn > request.previous.lsn;
+        acceptor_.get_log()->get_snapshot_position().lsn > request.previous.lsn &&
+        !reach_injection_point("bug_retry_unreadable_entry");
     context_.sender.send(
         connection, shard_id_,
         ReadResult{request.epoch, request.previous.lsn,
@@ -380,7 +389,9 @@ LogStatus HostedLog::make_status() {
   status.sequence = context_.make_status_sequence(now);
   if (shard_time_offset_ms_) {
     status.shard_time = *shard_time_offset_ms_ + now.time_since_epoch() / 1ms;
-  } else if (status.leader_epoch == 0) {
+  } else if (status.leader_epoch == 0 ||
+             (!status.lease.is_unexpired() &&
+              !reach_injection_point("bug_report_no_time_after_first_leader"))) {
     status.shard_time = context_.environment.get_unix_time();
   }
   for (const Watcher& watcher : watchers_) {

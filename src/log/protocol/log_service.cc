@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "log/protocol/catch_up.h"
 #include "log/protocol/hosted_log.h"
+#include "log/protocol/identity_check.h"
 
 namespace keelkv::log {
 namespace {
@@ -30,14 +31,17 @@ class LogServiceImplementation final : public LogService {
     }
     // Each log's state now carries the damage, and a log that is missing counts as damaged.
     if (context_.storage.is_damaged()) context_.storage.clear_damaged();
+    if (context_.storage.predates_cluster_ids()) start_identity_check();
     return {};
   }
 
   void handle_connected(ConnectionId connection) override {
+    if (identity_check_) return identity_check_->handle_connected(connection);
     catch_up_.handle_connected(connection);
   }
 
   void handle_disconnected(ConnectionId connection) override {
+    if (identity_check_) identity_check_->handle_disconnected(connection);
     catch_up_.handle_disconnected(connection);
     context_.acknowledgement_reporter.remove_connection(connection);
     for (auto& [shard_id, registration] : registrations_) {
@@ -54,6 +58,8 @@ class LogServiceImplementation final : public LogService {
     const std::optional<Message> message = decode_message(bytes);
     if (!message) {
       ++context_.counters.malformed_message_count;
+    } else if (identity_check_) [[unlikely]] {
+      handle_identity_message(connection, *message);
     } else if (const auto* confirmation = std::get_if<ConfirmationRequest>(&message->body)) {
       send_confirmation(connection, *confirmation);
     } else if (const auto* request = std::get_if<LeaseRequest>(&message->body)) {
@@ -73,6 +79,7 @@ class LogServiceImplementation final : public LogService {
   MonotonicTime poll() override {
     const MonotonicTime now = context_.environment.get_time();
     context_.record_poll(now);
+    const MonotonicTime identity_check_time = poll_identity_check(now);
     if (now >= lease_check_time_) find_changed_leases(now);
     report_space_level();
 
@@ -100,9 +107,11 @@ class LogServiceImplementation final : public LogService {
     });
     context_.acknowledgement_reporter.send_reports(context_.sender);
     if (has_fed) next_feed_time_ = now + context_.options.feed_interval;
-    return std::min({lease_check_time_, catch_up_time,
+    return std::min({lease_check_time_, catch_up_time, identity_check_time,
                      has_unsent_commits ? next_feed_time_ : MonotonicTime::max()});
   }
+
+  bool is_checking_identity() const override { return identity_check_.has_value(); }
 
   void handle_snapshot_stored(ShardId shard_id) override {
     activate_log(shard_id).log->schedule_status();
@@ -199,6 +208,32 @@ class LogServiceImplementation final : public LogService {
     return registration;
   }
 
+  void start_identity_check() {
+    std::map<ShardId, Membership> memberships;
+    for (const ShardId shard_id : list_logs())
+      memberships[shard_id] = get_status(shard_id)->state.membership;
+    identity_check_.emplace(context_, std::move(memberships));
+  }
+
+  void handle_identity_message(ConnectionId connection, const Message& message) {
+    const auto* request = std::get_if<StatusRequest>(&message.body);
+    if (request != nullptr && request->is_identity_check) {
+      activate_log(message.shard_id).log->handle_message(connection, message);
+    } else if (const auto* result = std::get_if<StatusResult>(&message.body)) {
+      identity_check_->handle_result(connection, message.shard_id, *result);
+    }
+  }
+
+  MonotonicTime poll_identity_check(MonotonicTime now) {
+    if (!identity_check_) [[likely]]
+      return MonotonicTime::max();
+    const Result<bool> has_passed = identity_check_->poll(now);
+    if (!has_passed) context_.options.handle_foreign_directory(has_passed.error());
+    if (!has_passed.value_or(false)) return identity_check_->get_next_poll_time();
+    identity_check_.reset();
+    return MonotonicTime::max();
+  }
+
   void check_sync_mark(const SyncMark& mark) {
     LogStorage& storage = context_.storage;
     if (mark.incarnation != storage.get_incarnation() ||
@@ -284,6 +319,7 @@ class LogServiceImplementation final : public LogService {
   std::map<ShardId, Registration> registrations_;
   std::vector<Registration*> active_registrations_;
   CatchUp catch_up_;
+  std::optional<IdentityCheck> identity_check_;
   MonotonicTime lease_check_time_ = MonotonicTime::max();
   MonotonicTime next_feed_time_;
   SpaceLevel reported_space_level_ = SpaceLevel::kAvailable;

@@ -33,6 +33,9 @@ struct LogServiceOptions {
   // this.
   std::function<void(ShardId shard_id, const NodeAddress& peer)> start_segment_copy;
   std::uint64_t min_segment_copy_bytes = 32 * kMiB;
+  std::vector<NodeAddress> log_nodes;  // These are the log nodes of the configuration.
+  // It is called, maybe repeatedly, if a directory without a cluster ID fails its IdentityCheck.
+  std::function<void(const Error&)> handle_foreign_directory;
 };
 
 struct LogServiceCounters {
@@ -56,6 +59,10 @@ class LogService : public ProtocolHandler {
   // Fails if a stored state is unreadable. `storage` and `environment` must outlive the result.
   static Result<std::unique_ptr<LogService>> create(LogServiceOptions options, LogStorage& storage,
                                                     Environment& environment);
+
+  // Returns true while the service ignores requests, because the directory has no cluster ID and
+  // has not passed its IdentityCheck.
+  virtual bool is_checking_identity() const = 0;
 
   // Call after a snapshot was stored or found corrupt, or the log was trimmed.
   virtual void handle_snapshot_stored(ShardId shard_id) = 0;

@@ -93,6 +93,10 @@ class LogStorage {
   // Returns the ID of the cluster that the logs belong to. It is empty until a data node has sent
   // it.
   virtual const std::string& get_cluster_id() const = 0;
+  // Returns true if release 0.3 or earlier wrote the logs, and no ID has been bound since.
+  virtual bool predates_cluster_ids() const = 0;
+  // Returns true if the stored cluster version implies that every log node has its cluster's ID.
+  virtual bool is_cluster_id_required() const = 0;
 
   // No lease that this or an earlier run of the node has granted, and that may still be in use, is
   // longer than this.

@@ -81,7 +81,7 @@ struct LogStatus {
   bool is_snapshot_corrupt = false;
   bool has_explicit_machine = false;  // The node's configuration sets `machine`.
   // This is the last Watch::shard_time plus the node's elapsed time since, or its wall clock if it
-  // has received none. Release 0.3 leaves it 0.
+  // has received none and follows no leader. Release 0.3 leaves it 0.
   UnixMilliseconds shard_time = 0;
 };
 
@@ -89,6 +89,7 @@ struct LogStatus {
 struct StatusRequest {
   static constexpr bool kHasSchema = true;
   std::uint64_t request_id = 0;
+  bool is_identity_check = false;  // A node answers this even during its own IdentityCheck.
 };
 
 struct StatusResult {
@@ -96,6 +97,7 @@ struct StatusResult {
   std::uint64_t request_id = 0;
   LogStatus status;
   MonotonicTime node_time = {};  // This is the log node's elapsed-time clock when it answered.
+  bool is_cluster_id_required = false;  // See LogStorage::is_cluster_id_required().
 };
 
 // Represents the last journal record that a log node has reported as synced.
@@ -125,6 +127,9 @@ struct Watch {
   std::string cluster_id;   // The copy belongs to this cluster. It is empty if that is unknown.
   bool is_gateway = false;  // The copy forwards requests, and needs their receipts from the log.
   UnixMilliseconds shard_time = 0;  // It is 0 unless the copy leads and has verified the member.
+  // The member advances its LogStatus::shard_time to this. It is 0 unless this connection shows
+  // that the member's clock has fallen behind without a revert.
+  UnixMilliseconds min_shard_time = 0;
 };
 
 struct Unwatch {

@@ -132,7 +132,8 @@ Status DiskLog::store_snapshot(const SnapshotDescriptor& snapshot) {
                       snapshot.position.epoch, lsn, get_epoch_at(lsn));
   }
   if (const Position commit = get_commit_position();
-      lsn > commit.lsn && snapshot.position.epoch < commit.epoch) {
+      lsn > commit.lsn && snapshot.position.epoch < commit.epoch &&
+      !reach_injection_point("bug_store_snapshot_of_discarded_history")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the snapshot has epoch {} at lsn {}, but lsn {} has committed in epoch {}",
                       snapshot.position.epoch, lsn, commit.lsn, commit.epoch);

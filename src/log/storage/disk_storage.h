@@ -55,8 +55,10 @@ class DiskStorage final : public LogStorage {
   // Has the next checkpoint store `cluster_id`. Once the directory has a log, its ID is final: the
   // call fails for another ID, and ignores an empty one.
   Status bind_to_cluster(const std::string& cluster_id);
-  // Returns true if release 0.3 or earlier wrote the logs, and no ID has been bound since.
-  bool predates_cluster_ids() const { return state_->predates_cluster_ids(); }
+  bool predates_cluster_ids() const override { return state_->predates_cluster_ids(); }
+  bool is_cluster_id_required() const override {
+    return get_cluster_version() >= ClusterVersion::k3;
+  }
 
   Duration get_max_lease_duration() const override { return state_->get_max_lease_duration(); }
 

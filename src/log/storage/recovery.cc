@@ -18,6 +18,9 @@ class Recovery {
     KEELKV_RETURN_IF_ERROR(load_manifest());
     KEELKV_ASSIGN_OR_RETURN(result_.journal_file, JournalFile::open(file_system_));
     KEELKV_RETURN_IF_ERROR(replay_journal());
+    // The manifest lists no log that was created after the last checkpoint.
+    if (StorageState& state = *result_.state; state.get_logs().empty())
+      state.set_cluster_id(state.get_cluster_id());
     KEELKV_ASSIGN_OR_RETURN(result_.start_kind, classify_start());
     begin_run();
     KEELKV_RETURN_IF_ERROR(remove_unreferenced_files());

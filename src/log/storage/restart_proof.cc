@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/checksum.h"
+#include "base/injection.h"
 #include "io/file_descriptor.h"
 
 namespace keelkv::log {
@@ -49,21 +50,28 @@ Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& k
   return map_object(get_object_name(key), O_RDWR | O_CREAT);
 }
 
-void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
-                            std::string_view node_name) {
-  if (cluster_id.empty()) return;
-  const std::uint64_t node_key = compute_checksum(fmt::format("{}/{}", cluster_id, node_name)) | 1;
-  if (proof.node_key == node_key) return;
+void visit_restart_proofs(const RestartProofVisitor& visit) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(kObjectDirectory, error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (!name.starts_with(kNamePrefix)) continue;
-    const auto other = map_object("/" + name, O_RDWR);
-    if (!other || (*other)->node_key != node_key) continue;
-    (*other)->incarnation = 0;
-    (*other)->node_key = 0;
+    if (const auto proof = map_object("/" + name, O_RDWR)) visit(**proof);
   }
+}
+
+void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
+                            std::string_view node_name,
+                            const std::function<void(const RestartProofVisitor&)>& visit_proofs) {
+  if (cluster_id.empty()) return;
+  const std::uint64_t node_key = compute_checksum(fmt::format("{}/{}", cluster_id, node_name)) | 1;
+  if (proof.node_key == node_key) return;
+  visit_proofs([node_key](RestartProof& other) {
+    if (other.node_key != node_key || reach_injection_point("bug_keep_proof_of_earlier_directory"))
+      return;
+    other.incarnation = 0;
+    other.node_key = 0;
+  });
   proof.node_key = node_key;
 }
 

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -32,11 +33,17 @@ struct RestartProofKey {
 // lock of `key.directory`.
 Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key);
 
+using RestartProofVisitor = std::function<void(RestartProof&)>;
+
+// Calls `visit` for each proof in this machine's shared memory.
+void visit_restart_proofs(const RestartProofVisitor& visit);
+
 // Makes `proof` the only evidence for the node `node_name` of the cluster with `cluster_id`, so
 // that a start on a directory that it has used before is unproven. Does nothing if `cluster_id` is
 // empty.
-void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
-                            std::string_view node_name);
+void supersede_other_proofs(
+    RestartProof& proof, std::string_view cluster_id, std::string_view node_name,
+    const std::function<void(const RestartProofVisitor&)>& visit_proofs = visit_restart_proofs);
 
 // Has the effect of a reboot on a stopped node: its next start is unproven.
 void remove_restart_proof(const RestartProofKey& key);

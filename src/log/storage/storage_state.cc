@@ -12,8 +12,7 @@ StorageState::StorageState(const StorageOptions& options, Manifest manifest)
       identity_(std::move(manifest.identity)),
       cluster_version_(manifest.cluster_version),
       cluster_id_(std::move(manifest.cluster_id)),
-      predates_cluster_ids_(!manifest.tracks_cluster_id && cluster_id_.empty() &&
-                            !manifest.logs.empty()),
+      predates_cluster_ids_(!manifest.tracks_cluster_id && cluster_id_.empty()),
       max_lease_duration_(std::max(manifest.max_lease_duration, options.lease_duration)) {
   for (LogManifest& log : manifest.logs) {
     const ShardId shard = log.shard;

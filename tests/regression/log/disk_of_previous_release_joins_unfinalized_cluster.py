@@ -9,9 +9,6 @@
 from regression.log.previous_release import check_disk_of_previous_release
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "disk of previous release joins unfinalized cluster"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     return check_disk_of_previous_release(is_finalized=False)

@@ -11,7 +11,6 @@ from regression.documented.cluster_helpers import Clocks
 from regression.log.log_faults import LogCluster
 from regression.scenario import IS_CONTROL, poll_until, run_main
 
-KNOWN_ISSUE = "drifted member blocks election"
 DRIFT_NS_PER_STEP = 0 if IS_CONTROL else -9_000_000
 
 

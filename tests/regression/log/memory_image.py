@@ -5,6 +5,7 @@ and shared memory, behind the same address.
 """
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -17,7 +18,7 @@ from pathlib import Path
 
 from regression.documented.cluster_helpers import Clocks
 from regression.log.log_faults import DATA_NODES, LogCluster
-from regression.scenario import EXECUTABLE, IS_CONTROL, ErrorReply
+from regression.scenario import EXECUTABLE, IS_CONTROL, ErrorReply, wait_until
 from regression.topology.deployment import format_toml
 
 # Runs its arguments with private copies of the directory $1 and of the shared memory object $2.
@@ -86,8 +87,15 @@ def wait_for_member(cluster):
     cluster.wait_until_healthy()
 
 
-def check_resumed_member(advances_clock):
-    """Returns the result for `run_main`."""
+def are_all_members_voting(cluster):
+    status = json.loads(cluster.run_cluster("status", "--json", check=False).stdout or "{}")
+    logs = [status.get("cluster"), *status.get("shards", [])]
+    healths = [member["health"] for log in logs if log for member in log["log_members"]]
+    return healths == ["voting"] * 6
+
+
+def check_resumed_member(advances_clock, resumes_site=False):
+    """Returns the result for `run_main`. If `resumes_site`, data-b1 resumes from an image too."""
     with Clocks() as clocks, LogCluster() as cluster, contextlib.ExitStack() as stack:
         copy_command = [
             *(shutil.which("unshare"), "--mount", "sh", "-c", PRIVATE_COPY_SCRIPT, "sh"),
@@ -99,30 +107,42 @@ def check_resumed_member(advances_clock):
         wait_for_member(cluster)
         time.sleep(3)  # The primary sends its time once a second.
 
-        image.send_signal(signal.SIGSTOP)
+        resumed_data_nodes = ("data-b1",) if resumes_site and not IS_CONTROL else ()
+        data_nodes = [name for name in DATA_NODES if name not in resumed_data_nodes]
+        paused_pids = [image.pid, *(cluster.get_node(name)["pid"] for name in resumed_data_nodes)]
+        for pid in paused_pids:
+            os.kill(pid, signal.SIGSTOP)
         os.waitpid(image.pid, os.WUNTRACED)
-        stopped_names = () if advances_clock else ("log-b1",)
+        stopped_names = () if advances_clock else ("log-b1", *resumed_data_nodes)
         clocks.stop_clocks(*stopped_names)
         proxy.target_host = "127.0.0.3"
         successor, _ = stack.enter_context(run_log_node(cluster, "127.0.0.3", copy_command))
-        cluster.restart_data_nodes()
-        wait_for_member(cluster)
+        if resumed_data_nodes:
+            cluster.seeds = cluster.seeds[::2]
+            cluster.run_local("kill", *data_nodes)
+            cluster.run_local("start", *data_nodes)
+            wait_until(lambda: are_all_members_voting(cluster), 60, "three voting members")
+            cluster.write_keys("restart", 1)
+        else:
+            cluster.restart_data_nodes()
+            wait_for_member(cluster)
 
         # The restart leaves no connection on which the relay could only delay the writes.
-        cluster.run_local("kill", *DATA_NODES)
+        cluster.run_local("kill", *data_nodes)
         cluster.run_local("isolate", "c")
-        cluster.run_local("start", "data-a1", "data-b1")
+        cluster.run_local("start", *data_nodes[:-1])
         keys = cluster.write_keys("new", 100)
-        cluster.run_local("kill", "a", "data-b1")
+        cluster.run_local("kill", "a", *data_nodes[1:-1])
         if not IS_CONTROL:
             successor.kill()
             successor.wait()
             proxy.target_host = "127.0.0.2"
             clocks.resume_clocks(*stopped_names)
-            clocks.set_wall_offset(0, "log-b1")
-            image.send_signal(signal.SIGCONT)
+            clocks.set_wall_offset(0, "log-b1", *resumed_data_nodes)
+            for pid in paused_pids:
+                os.kill(pid, signal.SIGCONT)
         cluster.run_local("heal")
-        cluster.run_local("start", "data-b1", "data-c1")
+        cluster.run_local("start", *data_nodes[1:])
         missing_count = cluster.count_missing_keys(keys, deadline_s=8)
         if isinstance(missing_count, ErrorReply):
             print(cluster.get_problems())

@@ -19,19 +19,25 @@ class UpgradedCluster(LogCluster):
         return subprocess.check_output([*command, *map(str, arguments)], text=True, timeout=120)
 
 
+def create_second_cluster(cluster, is_finalized):
+    """Returns an image of log-a1 in the first cluster, and the keys of the second."""
+    for _ in range(5):
+        cluster.restart_data_nodes()
+    cluster.write_keys("earlier", 200)
+    cluster.wait_until_replicated()
+    image = MachineImage(cluster, "log-a1")
+    cluster.is_upgraded = is_finalized
+    cluster.create_again()
+    keys = cluster.write_keys("new", 100)
+    cluster.wait_until_replicated()
+    cluster.is_upgraded = True
+    return image, keys
+
+
 def check_disk_of_previous_release(is_finalized):
     """Returns the result for `run_main`. Unless `is_finalized`, 0.3.0 creates both clusters."""
     with UpgradedCluster() as cluster:
-        for _ in range(5):
-            cluster.restart_data_nodes()
-        cluster.write_keys("earlier", 200)
-        cluster.wait_until_replicated()
-        image = MachineImage(cluster, "log-a1")
-        cluster.is_upgraded = is_finalized
-        cluster.create_again()
-        keys = cluster.write_keys("new", 100)
-        cluster.wait_until_replicated()
-        cluster.is_upgraded = True
+        image, keys = create_second_cluster(cluster, is_finalized)
         cluster.run_local("kill", *DATA_NODES)
         cluster.run_local("kill", "log-b1", "log-c1")
         cluster.run_local("kill", "--reboot", "log-a1")

@@ -5,29 +5,14 @@
 3. Expected: a write succeeds within 10 s.
 """
 
-import time
-
-from regression.log.log_faults import LogCluster
-from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
+from regression.log.two_site_outage import check_shard_serves, restart_hung_member
+from regression.scenario import run_main
 
 KNOWN_ISSUE = "restart of hung member stops shard"
 
 
 def main():
-    with LogCluster() as cluster:
-        cluster.run_local("kill", "data-b1")
-        cluster.run_local("isolate", "c")
-        cluster.seeds = cluster.seeds[:1]
-        time.sleep(3)  # The connections to site c time out.
-        wait_until(lambda: cluster.call("SET", "old", "value") == "OK", 60, "a write")
-        if not IS_CONTROL:
-            cluster.run_local("pause", "log-b1")
-            time.sleep(3)
-        cluster.run_local("kill", "log-b1")
-        cluster.run_local("start", "log-b1")
-        if poll_until(lambda: cluster.call("SET", "key", "value", deadline_s=1) == "OK", 10):
-            return True, "the shard takes writes"
-        return False, f"expected a write to succeed with two sites, got {cluster.get_problems()}"
+    return check_shard_serves(restart_hung_member)
 
 
 run_main(main)
