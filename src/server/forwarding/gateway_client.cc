@@ -489,10 +489,16 @@ void GatewayClient::release_durable_replies() {
     if (request.reply_lsn > gateway_.get_durable_lsn()) return gateway_.wait_for_durability(index_);
     if (request.reply_lsn > gateway_.get_commit_lsn())
       ++gateway_.get_statistics().early_reply_count;
-    if (request.reply_bytes > kReplyWindowBytes && request.reply_bytes == received_bytes_.size() &&
-        !request.is_muted) [[unlikely]] {
+    const bool may_move_reply =
+        request.reply_bytes > kReplyWindowBytes && request.reply_bytes == received_bytes_.size();
+    if (may_move_reply && !request.is_muted) [[unlikely]] {
       move_reply_to_output();
       answer_first_request({});
+      continue;
+    }
+    if (may_move_reply && split_block_ && requests_.size() == 1) [[unlikely]] {
+      answer_first_request({});
+      split_block_->set_primary_reply(received_bytes_.take_elements());
       continue;
     }
     answer_first_request({received_bytes_.data(), request.reply_bytes});
@@ -518,7 +524,7 @@ void GatewayClient::answer_first_request(std::string_view reply) {
   if (!request.is_muted) [[likely]] {
     output.append(reply);
   } else if (split_block_ && requests_.size() == 1) {
-    split_block_->set_primary_reply(reply);
+    split_block_->set_primary_reply(std::string(reply));
   }
   if (request.local_reply_bytes > 0) {
     output.append(local_replies_.data(), request.local_reply_bytes);

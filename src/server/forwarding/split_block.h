@@ -20,10 +20,10 @@ class SplitBlock {
   // AUTH and HELLO execute on both nodes, because they affect the block's later data commands.
   static bool executes_on_primary(const commands::CommandSpec& spec);
 
-  void set_primary_reply(std::string_view reply) { primary_reply_ = reply; }
+  void set_primary_reply(std::string reply) { primary_reply_ = std::move(reply); }
   bool has_primary_reply() const { return primary_reply_.has_value(); }
   // Writes the reply of EXEC. Precondition: has_primary_reply().
-  void execute_connection_commands(ClientExecutor& client) const;
+  void execute_connection_commands(ClientExecutor& client);
 
  private:
   const std::shared_ptr<const CommandQueue> queue_;
