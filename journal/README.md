@@ -251,6 +251,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [node-redis-loses-shard-channel.md](node-redis-loses-shard-channel.md): node-redis loses a moved shard channel (open).
 - [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
+- [overload-outruns-refusals.md](overload-outruns-refusals.md): Sustained overload outran the refusals and the snapshots.
 - [own-script-write-invalidated-late.md](own-script-write-invalidated-late.md): A connection's own script write was invalidated after its reply.
 - [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.
 - [patterns-omit-key-tables.md](patterns-omit-key-tables.md): `MEMORY PATTERNS` omitted the key tables.
@@ -264,9 +265,9 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [quadratic-pattern-matching.md](quadratic-pattern-matching.md): Bug: a pattern of a subscription or an ACL rule stalled its worker.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
-- [redirected-tracking-loses-read.md](redirected-tracking-loses-read.md): A read of a client that tracks with REDIRECT lost its registration.
 - [recovered-map-has-other-shards.md](recovered-map-has-other-shards.md): A recovered map lacked an added shard, or listed a removed one.
 - [recovered-source-serves-early.md](recovered-source-serves-early.md): A recovered shard served moved slots while their owner was loading.
+- [redirected-tracking-loses-read.md](redirected-tracking-loses-read.md): A read of a client that tracks with REDIRECT lost its registration.
 - [redirection-loop-on-reused-port.md](redirection-loop-on-reused-port.md): Bug: a site client was redirected to its own connection without end.
 - [redis-py-cache-hangs.md](redis-py-cache-hangs.md): Bug: redis-py with its cache hung after one MOVED.
 - [redis-py-forgets-seeds.md](redis-py-forgets-seeds.md): redis-py does not leave a site whose only data node is down (open).
@@ -305,6 +306,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [single-data-site.md](single-data-site.md): `init` crashed with data nodes in one site.
 - [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
+- [split-block-copies-reply.md](split-block-copies-reply.md): A gateway copied a block's large reply twice.
 - [staged-value-counts-twice.md](staged-value-counts-twice.md): A large write counted its value twice.
 - [stale-restart-proof.md](stale-restart-proof.md): A log node voted with an earlier directory.
 - [stalled-member-postponed-snapshots.md](stalled-member-postponed-snapshots.md): A stalled log disk postponed snapshots.

@@ -55,4 +55,4 @@ data, so they met neither the gateway's buffers nor expansion. Each test of a fa
 ## Not fixed
 
 - While a site's copies lag during a resharding, its two gateways can redirect `SSUBSCRIBE` to each other until they catch up. A lag of 30 ms gave 61 redirections. This was [fixed later](shard-channel-redirection-loop.md).
-- A reply or a publication of 200 MB inside a transaction or script stalls a gateway's worker for 0.3 to 0.5 s.
+- A reply or a publication of 200 MB inside a transaction or script stalls a gateway's worker for 0.3 to 0.5 s. The reply was [fixed later](split-block-copies-reply.md).

@@ -72,7 +72,7 @@ The last case remains: a checkpoint that takes longer than `write_timeout` while
 
 ## The minute of overload
 
-**`test_twice_the_capacity_for_a_minute` does not pass in all six cases.** The two changes of this section, 0f528b1 and 8d1b8ac, are reverted until they have been tested with the other mechanisms, and no case has passed without them.
+**`test_twice_the_capacity_for_a_minute` does not pass in all six cases.** The two changes of this section, 0f528b1 and 8d1b8ac, were reverted, and [rebuilt later](overload-outruns-refusals.md). No case has passed without them.
 
 These are all its runs, on 32 cores that also ran builds and tests. The three log nodes shared one disk with 45 GB free, whose write rate alternated between about 0.45 and 1.3 GB/s.
 The load average is that of one minute, at the start and the end. The second recovery follows the killing of the clients.

@@ -56,12 +56,19 @@ RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandT
       shedder_(write_timeout) {}
 
 void RequestScheduler::age_queued_requests() {
+  shedder_.start_tick(MonotonicClock::now());
   // An overloaded worker gives new connections few turns. Those with much input are no handshakes.
   keyless_sessions_.remove_and_dispose_if(
       [](const Session& session) { return session.get_input().get_size() > kMaxHandshakeBytes; },
       [this](Session* session) { ready_sessions_.push_back(*session); });
+  for (Session& session : overdue_sessions_) shedder_.age_requests(session);
   for (ReadyList* sessions : {&ready_sessions_, &forwarding_sessions_}) {
     for (Session& session : *sessions) shedder_.age_requests(session);
+    for (auto next = sessions->begin(); next != sessions->end();) {
+      const auto position = next++;
+      if (has_overdue_request(*position))
+        overdue_sessions_.splice(overdue_sessions_.end(), *sessions, position);
+    }
   }
   for (Session& session : woken_sessions_) {
     if (!session.ready_hook.is_linked() && session.is_waiting()) shedder_.age_requests(session);
@@ -78,17 +85,22 @@ void RequestScheduler::run_slice() {
   const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
   const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
   run_wakeups();
-  run_forwarding_sessions();
+  run_sessions(overdue_sessions_, kMaxExtendedSliceDuration);
+  // Long slices would leave the input in the kernel, where it can be neither aged nor refused.
+  const Duration max_duration =
+      shedder_.is_shedding() ? kMaxOverloadedSliceDuration : kMaxExtendedSliceDuration;
+  run_sessions(forwarding_sessions_, is_overloaded() ? max_duration : kMaxSliceDuration);
   flush_links_();
   run_ready_sessions(std::clamp(std::max(fair_share, compute_overloaded_duration()),
-                                kMaxSliceDuration, kMaxExtendedSliceDuration));
+                                kMaxSliceDuration, max_duration));
   run_keyless_sessions();
   run_wakeups();
   backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : MonotonicClock::now();
   ++slice_index_;
   tracer_.finish_slice();
   slice_hook_.cancel();
-  if (!ready_sessions_.empty() || !forwarding_sessions_.empty() || !keyless_sessions_.empty())
+  if (!ready_sessions_.empty() || !forwarding_sessions_.empty() || !keyless_sessions_.empty() ||
+      !overdue_sessions_.empty())
     slice_hook_.schedule_next_iteration();
 }
 
@@ -106,14 +118,12 @@ void RequestScheduler::run_wakeups() {
   }
 }
 
-void RequestScheduler::run_forwarding_sessions() {
-  if (forwarding_sessions_.empty()) return;
+void RequestScheduler::run_sessions(ReadyList& sessions, Duration max_duration) {
+  if (sessions.empty()) return;
   MonotonicTime now = MonotonicClock::now();
-  const Duration max_duration = is_overloaded() ? kMaxExtendedSliceDuration : kMaxSliceDuration;
-  for (const MonotonicTime deadline = now + max_duration;
-       !forwarding_sessions_.empty() && now < deadline;) {
-    parse_batch(forwarding_sessions_);
-    execute_batch(forwarding_sessions_, deadline, now);
+  for (const MonotonicTime deadline = now + max_duration; !sessions.empty() && now < deadline;) {
+    parse_batch(sessions);
+    execute_batch(sessions, deadline, now);
   }
 }
 
@@ -186,8 +196,9 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   shard::Shard* const shard =
       session.find_gateway_client() == nullptr ? session.get_port().find_shard() : nullptr;
   // AUTH raises the size limits of the requests that follow it. A request that has been waiting
-  // often has to wait again.
-  const bool is_single = session.get_user() == nullptr || session.is_waiting();
+  // often has to wait again, and shed_requests() parses for itself.
+  const bool is_single =
+      session.get_user() == nullptr || session.is_waiting() || &sessions == &overdue_sessions_;
   std::size_t remaining_count = is_single ? 1 : kMaxTurnRequestCount;
   if (!session.can_execute()) remaining_count = 0;
   for (; remaining_count > 0 && input.has_unparsed_bytes(); --remaining_count) {
@@ -248,7 +259,8 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     const bool is_marked = session.get_input().is_marked(request.byte_count);
     if (!is_marked) {
       session.forget_earlier_waits();
-    } else if (should_shed(session) && session.try_shed_request(request.spec, arguments)) {
+    } else if (session.get_wait_limit().is_overdue() &&
+               session.try_shed_request(request.spec, arguments)) {
       session.get_input().consume(request.byte_count);
       return shed_requests(session, now);
     }

@@ -18,6 +18,8 @@ namespace keelkv::server {
 // Sessions that have not used a key yet have their own queue and a smaller share of the time, so
 // that the handshakes of thousands of new connections do not delay the established ones. Sessions
 // that only forward run first, so that their requests travel while this worker executes the others.
+// Sessions with overdue requests run before all of them, because refusals must keep up with the
+// input.
 class RequestScheduler {
  public:
   // A session's turn ends after this many requests or this much time.
@@ -88,20 +90,21 @@ class RequestScheduler {
   static bool only_forwards(const Session& session) {
     return session.find_gateway_client() != nullptr && !session.is_read_only();
   }
-  ReadyList& select_queue(const Session& session) {
+  static bool has_overdue_request(Session& session) {
+    return session.get_wait_limit().is_overdue() && session.get_input().is_marked(1);
+  }
+  ReadyList& select_queue(Session& session) {
+    if (shedder_.is_shedding() && has_overdue_request(session)) [[unlikely]] {
+      return overdue_sessions_;
+    }
     if (!session.has_used_key()) return keyless_sessions_;
     return only_forwards(session) ? forwarding_sessions_ : ready_sessions_;
-  }
-
-  // Every other slice serves overdue requests too, so that refusals never take all the time.
-  bool should_shed(Session& session) const {
-    return session.get_wait_limit().is_overdue() && (slice_index_ % 2 == 0 || session.is_waiting());
   }
 
   void run_slice();
   Duration compute_overloaded_duration() const;
   void run_wakeups();
-  void run_forwarding_sessions();
+  void run_sessions(ReadyList& sessions, Duration max_duration);
   void run_ready_sessions(Duration max_duration);
   void start_confirmation();
   void run_keyless_sessions();
@@ -124,6 +127,7 @@ class RequestScheduler {
   ReadyList ready_sessions_;
   ReadyList forwarding_sessions_;
   ReadyList keyless_sessions_;
+  ReadyList overdue_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
   // At this time, a slice ended with sessions waiting.
   MonotonicTime backlog_time_ = MonotonicTime::max();

@@ -32,15 +32,21 @@ Status FileDeleter::shrink_and_remove(const std::string& name, MonotonicTime req
   KEELKV_ASSIGN_OR_RETURN(const auto file, file_system_.open_file(name, {}));
   KEELKV_ASSIGN_OR_RETURN(std::uint64_t size, file->get_size());
   while (size > 0) {
-    const std::uint64_t period_count = (MonotonicClock::now() - request_time) / kStepGrowthPeriod;
+    const MonotonicTime start_time = MonotonicClock::now();
+    const std::uint64_t period_count = (start_time - request_time) / kStepGrowthPeriod;
+    const auto needed_bytes = static_cast<std::uint64_t>(
+        static_cast<double>(min_bytes_per_second_) * to_seconds(mean_step_duration_));
     const std::uint64_t step_bytes =
-        is_urgent_ ? kMaxStepBytes : std::min(kMinStepBytes * (1 + period_count), kMaxStepBytes);
+        is_urgent_
+            ? kMaxStepBytes
+            : std::min(std::max(kMinStepBytes * (1 + period_count), needed_bytes), kMaxStepBytes);
     const std::uint64_t freed_bytes = std::min(size, step_bytes);
     size = (size - freed_bytes) / kBlockBytes * kBlockBytes;
     KEELKV_RETURN_IF_ERROR(file->truncate(size));
     // Without the sync, the file system would collect the steps of several seconds.
     KEELKV_RETURN_IF_ERROR(file->sync());
     std::this_thread::sleep_for(kStepInterval * freed_bytes / step_bytes);
+    mean_step_duration_ += (MonotonicClock::now() - start_time - mean_step_duration_) / 4;
   }
   KEELKV_RETURN_IF_ERROR(file_system_.remove_file(name));
   reach_injection_point("obsolete_file_deleted");

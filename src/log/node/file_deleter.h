@@ -21,12 +21,16 @@ class FileDeleter {
 
   // While set, freeing space comes before the latency of commits.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  // Steps grow if the disk's latency would keep the deletion below this rate.
+  void set_min_rate(std::uint64_t bytes_per_second) { min_bytes_per_second_ = bytes_per_second; }
 
  private:
   Status shrink_and_remove(const std::string& name, MonotonicTime request_time);
 
   FileSystem& file_system_;
   std::atomic<bool> is_urgent_ = false;
+  std::atomic<std::uint64_t> min_bytes_per_second_ = 0;
+  Duration mean_step_duration_{};  // Only `thread_` uses this.
   io::ThreadPool thread_{"delete", 1};
 };
 

@@ -32,6 +32,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kMaxQueuedStatusBytes = kMiB;
+// A snapshot is as large as the log that it replaces. It is written, and then read back.
+constexpr std::uint64_t kMinSnapshotRateFactor = 3;
 constexpr std::size_t kSnapshotRequestBytes = 128 * kKiB;
 constexpr std::size_t kRebuildRequestBytes = kMiB;
 constexpr std::size_t kMaxWritebackThreadCount = 8;
@@ -137,6 +139,7 @@ class LogNode final : private ProtocolHandler {
                                .total_appended_bytes = service_->get_counters().appended_bytes,
                                .snapshot_count = resources_->incoming_snapshots.count_snapshots(),
                                .is_space_low = statistics.is_space_low()});
+    deleter_->set_min_rate(snapshot_rate_.get_peak_append_rate() * 3 / 2);
     resources_->is_under_load = snapshot_rate_.get_append_rate() >= kLoadBytesPerSecond;
     storage_->tick();
   }
@@ -215,10 +218,11 @@ class LogNode final : private ProtocolHandler {
         .context = context_,
         .file_system = *file_system_,
         .catalog = *catalog_,
-        .snapshot_files =
-            apply_pacing(*file_system_, {[this] { return snapshot_rate_.get_bytes_per_second(); },
-                                         kSnapshotRequestBytes,
-                                         /*max_concurrent_requests=*/1}),
+        .snapshot_files = apply_pacing(
+            *file_system_,
+            {[this] { return snapshot_rate_.get_bytes_per_second(); }, kSnapshotRequestBytes,
+             /*max_concurrent_requests=*/1,
+             [this] { return kMinSnapshotRateFactor * snapshot_rate_.get_peak_append_rate(); }}),
         .rebuild_files = apply_pacing(
             *file_system_, {[&settings] { return settings.max_rebuild_bytes_per_second; },
                             kRebuildRequestBytes, /*max_concurrent_requests=*/2})});

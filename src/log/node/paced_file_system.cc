@@ -1,11 +1,13 @@
 #include "log/node/paced_file_system.h"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
 #include "base/clock.h"
+#include "base/types.h"
 #include "log/storage/forwarding_file_system.h"
 
 namespace keelkv::log {
@@ -59,8 +61,14 @@ class RequestSemaphore {
 };
 
 struct Pacer {
+  static constexpr std::size_t kMaxRequestBytes = 4 * kMiB;
+  // A disk that answers faster has no queue of other requests.
+  static constexpr Duration kMinCongestedLatency = 2ms;
+
   explicit Pacer(const PacingOptions& options)
-      : request_bytes(options.request_bytes),
+      : min_request_bytes(options.request_bytes),
+        get_min_bytes_per_second(options.get_min_bytes_per_second),
+        request_bytes(options.request_bytes),
         read_limiter(options.get_bytes_per_second),
         write_limiter(options.get_bytes_per_second),
         request_semaphore(options.max_concurrent_requests) {}
@@ -69,12 +77,29 @@ struct Pacer {
   auto run_request(RateLimiter& limiter, std::size_t byte_count, Request request) {
     limiter.acquire(byte_count);
     request_semaphore.acquire();
+    const MonotonicTime start_time = MonotonicClock::now();
     auto result = request();
+    if (get_min_bytes_per_second) record_latency(MonotonicClock::now() - start_time);
     request_semaphore.release();
     return result;
   }
 
-  const std::size_t request_bytes;
+  void record_latency(Duration latency) {
+    const Duration mean = ((3 * mean_latency.load()) + latency) / 4;
+    mean_latency = mean;
+    const auto needed_bytes = static_cast<std::size_t>(
+        mean < kMinCongestedLatency
+            ? 0
+            : static_cast<double>(get_min_bytes_per_second()) * to_seconds(mean));
+    request_bytes =
+        std::max(std::min(needed_bytes, kMaxRequestBytes) / min_request_bytes, std::size_t{1}) *
+        min_request_bytes;
+  }
+
+  const std::size_t min_request_bytes;
+  const std::function<std::uint64_t()> get_min_bytes_per_second;
+  std::atomic<std::size_t> request_bytes;
+  std::atomic<Duration> mean_latency = Duration::zero();
   RateLimiter read_limiter;
   RateLimiter write_limiter;
   RequestSemaphore request_semaphore;
@@ -89,7 +114,7 @@ class PacedFile final : public ForwardingFile {
     std::size_t total = 0;
     while (total < output.size()) {
       const auto part =
-          output.subspan(total, std::min(output.size() - total, pacer_.request_bytes));
+          output.subspan(total, std::min(output.size() - total, pacer_.request_bytes.load()));
       KEELKV_ASSIGN_OR_RETURN(const std::size_t count,
                               pacer_.run_request(pacer_.read_limiter, part.size(), [&] {
                                 return ForwardingFile::read(offset + total, part);
@@ -101,11 +126,12 @@ class PacedFile final : public ForwardingFile {
   }
 
   Status write(std::uint64_t offset, std::string_view bytes) override {
-    for (std::size_t total = 0; total < bytes.size(); total += pacer_.request_bytes) {
-      const std::string_view part = bytes.substr(total, pacer_.request_bytes);
+    for (std::size_t total = 0; total < bytes.size();) {
+      const std::string_view part = bytes.substr(total, pacer_.request_bytes.load());
       KEELKV_RETURN_IF_ERROR(pacer_.run_request(pacer_.write_limiter, part.size(), [&] {
         return ForwardingFile::write(offset + total, part);
       }));
+      total += part.size();
     }
     return {};
   }

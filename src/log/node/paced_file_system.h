@@ -13,6 +13,9 @@ struct PacingOptions {
   std::function<std::uint64_t()> get_bytes_per_second;
   std::size_t request_bytes = 0;  // This is a multiple of kBlockBytes.
   std::size_t max_concurrent_requests = 1;
+  // If this is set, requests grow beyond `request_bytes` while the disk's latency would keep them
+  // below this rate.
+  std::function<std::uint64_t()> get_min_bytes_per_second = {};
 };
 
 // Returns a view of `file_system` that splits reads and writes into evenly spaced requests. A

@@ -26,6 +26,10 @@ class SnapshotRateController {
   // Thread-safe.
   std::uint64_t get_bytes_per_second() const { return bytes_per_second_; }
 
+  // Thread-safe. Returns a peak of get_append_rate() that decays within seconds. Snapshots and
+  // deletions must reach a multiple of it however busy the disk is, or the log fills the disk.
+  std::uint64_t get_peak_append_rate() const { return peak_append_rate_; }
+
   // Returns a moving average, in bytes per second.
   double get_append_rate() const { return append_rate_; }
 
@@ -34,6 +38,8 @@ class SnapshotRateController {
         static_cast<double>(sample.total_appended_bytes - total_appended_bytes_);
     total_appended_bytes_ = sample.total_appended_bytes;
     append_rate_ += (appended_bytes / to_seconds(sample.interval) - append_rate_) * kSampleWeight;
+    peak_append_rate_ =
+        std::max(peak_append_rate_ / 64 * 63, static_cast<std::uint64_t>(append_rate_));
     const std::uint64_t needed_rate =
         std::max(kMinRate, kMinRatePerSnapshot * sample.snapshot_count) +
         static_cast<std::uint64_t>(kAppendRateFactor * append_rate_);
@@ -50,6 +56,7 @@ class SnapshotRateController {
 
   const std::uint64_t max_bytes_per_second_;
   std::atomic<std::uint64_t> bytes_per_second_;
+  std::atomic<std::uint64_t> peak_append_rate_ = 0;
   std::uint64_t total_appended_bytes_ = 0;
   double append_rate_ = 0;
 };

@@ -68,8 +68,17 @@ Status SnapshotReceiver::create_writer() {
 Status SnapshotReceiver::verify_file(const SnapshotDescriptor& descriptor) {
   KEELKV_ASSIGN_OR_RETURN(SnapshotFileReader reader,
                           SnapshotFileReader::open(file_system_, shard_, descriptor));
-  for (std::size_t index = 0; index < reader.get_index().sections.size(); ++index) {
-    KEELKV_RETURN_IF_ERROR(reader.read_section(index));
+  // On a busy disk, one request for each section would be slower than the log grows.
+  constexpr std::uint64_t kMaxBatchBytes = 4 * kMiB;
+  const auto& sections = reader.get_index().sections;
+  for (std::size_t end_index = 0; end_index < sections.size();) {
+    const std::size_t first_index = end_index++;
+    std::uint64_t batch_bytes = sections[first_index].size_bytes;
+    for (; end_index < sections.size(); ++end_index) {
+      batch_bytes += sections[end_index].size_bytes;
+      if (batch_bytes > kMaxBatchBytes) break;
+    }
+    KEELKV_RETURN_IF_ERROR(reader.read_sections(first_index, end_index - first_index));
   }
   return {};
 }

@@ -76,8 +76,11 @@ class WaitLimit {
   void expire_backlog_wait() { has_backlog_wait_expired_ = true; }
   bool has_backlog_wait_expired() const { return has_backlog_wait_expired_; }
 
-  // LoadShedder calls these two. The first returns the number of its calls since reset().
-  int count_queued_tick() { return ++queued_tick_count_; }
+  // LoadShedder calls these two. The first returns the ticks since reset(), of which its first call
+  // counts as one.
+  int count_queued_tick(int elapsed_count) {
+    return queued_tick_count_ += queued_tick_count_ == 0 ? 1 : elapsed_count;
+  }
   void mark_overdue() { is_overdue_ = true; }
   bool is_overdue() const { return is_overdue_; }
 
