@@ -158,6 +158,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [backup-before-mount.md](backup-before-mount.md): A backup that started before its mount never recovered.
 - [backup-clock-votes-twice.md](backup-clock-votes-twice.md): One wrong clock decided the times of an archive.
 - [backup-compares-lsns-without-epochs.md](backup-compares-lsns-without-epochs.md): The backup compared LSNs without their epochs.
+- [backup-loses-all-log-nodes.md](backup-loses-all-log-nodes.md): A backup that missed the replacement of all log nodes stayed stuck.
 - [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
 - [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
@@ -279,6 +280,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [reload-of-foreign-client-certificate.md](reload-of-foreign-client-certificate.md): Bug: a reload accepted another host's certificate for clients.
 - [reload-prompts-for-passphrase.md](reload-prompts-for-passphrase.md): Bug: the reload of an encrypted key hung a node.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
+- [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
 - [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
@@ -329,6 +331,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [tracking-of-undeclared-keys.md](tracking-of-undeclared-keys.md): Bug: a cache was not told about keys that a script had not declared.
 - [trim-during-route-failure.md](trim-during-route-failure.md): Bug: a trim during a route failure failed the writes of site clients.
 - [trim-hold-lost-at-restart.md](trim-hold-lost-at-restart.md): A restart dropped the trim hold.
+- [trim-hold-misses-log-nodes.md](trim-hold-misses-log-nodes.md): Log nodes trimmed before they had a running backup's hold.
 - [two-clocks-far-apart.md](two-clocks-far-apart.md): One clock that was ahead extended lifetimes.
 - [two-sites-without-primary.md](two-sites-without-primary.md): Two sites run, and the shard waits for the third (open).
 - [unblock-lost-in-failover.md](unblock-lost-in-failover.md): Bug: CLIENT UNBLOCK was lost in a failover.

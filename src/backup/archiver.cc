@@ -47,6 +47,15 @@ bool is_log_needed(const ShardArchive& shard, UnixMilliseconds now) {
                                  1ms * (now - *shard.removal_time) < log::kTrimHoldDuration);
 }
 
+std::set<io::PeerAddress> list_mapped_log_nodes(const control::ClusterMap& map) {
+  std::set<io::PeerAddress> nodes;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role != config::NodeRole::kLog) continue;
+    nodes.insert(log::get_peer_address(control::make_node_address(node)));
+  }
+  return nodes;
+}
+
 Result<control::MapSnapshot> download_map(LogNodes& nodes, const LogExtents& extents) {
   KEELKV_ASSIGN_OR_RETURN(const auto download,
                           nodes.open_snapshot(extents.list_nodes(), kSystemShardId,
@@ -92,9 +101,30 @@ void Archiver::renew_trim_hold() {
   std::unique_lock lock(hold_mutex_);
   if (!trim_hold_) return;
   const log::HoldTrimming hold = *trim_hold_;
-  const std::set<io::PeerAddress> nodes = holding_nodes_;
+  const std::string cluster_id = held_cluster_id_;
+  std::set<io::PeerAddress> nodes = holding_nodes_;
+  nodes.insert(discovered_nodes_.begin(), discovered_nodes_.end());
   lock.unlock();
-  send_trim_hold(log_nodes_, nodes, hold);
+  const Result<LogExtents> extents = query_system_log(log_nodes_, nodes, cluster_id, hold);
+  if (!extents || !follow_system_log(*extents, renewal_map_) ||
+      renewal_map_.map.cluster.id != cluster_id) {
+    return;
+  }
+  std::set<io::PeerAddress> new_nodes = list_mapped_log_nodes(renewal_map_.map);
+  lock.lock();
+  discovered_nodes_ = new_nodes;
+  lock.unlock();
+  std::erase_if(new_nodes, [&](const io::PeerAddress& node) { return nodes.contains(node); });
+  send_trim_hold(log_nodes_, new_nodes, hold);
+}
+
+std::optional<log::HoldTrimming> Archiver::update_trim_hold() {
+  std::optional<log::HoldTrimming> hold = make_trim_hold(durable_catalog_);
+  const std::lock_guard lock(hold_mutex_);
+  holding_nodes_ = list_log_nodes();
+  held_cluster_id_ = durable_catalog_.cluster_id;
+  if (hold) trim_hold_ = hold;
+  return hold;
 }
 
 Status Archiver::run_round() {
@@ -128,33 +158,39 @@ Status Archiver::run_round_ignoring_damage() {
 }
 
 Status Archiver::archive_cluster() {
-  const std::optional<log::HoldTrimming> hold = make_trim_hold(durable_catalog_);
-  if (hold) {
+  const std::optional<log::HoldTrimming> hold = update_trim_hold();
+  std::set<io::PeerAddress> nodes = list_log_nodes();
+  {
     const std::lock_guard lock(hold_mutex_);
-    trim_hold_ = hold;
-    holding_nodes_ = list_log_nodes();
+    nodes.insert(discovered_nodes_.begin(), discovered_nodes_.end());
   }
-  Result<ClusterExtents> extents =
-      query_extents(log_nodes_, list_log_nodes(), hold, catalog_.cluster_id);
+  Result<ClusterExtents> extents = query_extents(log_nodes_, nodes, hold, catalog_.cluster_id);
   if (!extents) {
-    follow_log_nodes();
+    follow_log_nodes(/*reloads_configuration=*/true);
     return std::unexpected(extents.error());
   }
   ClusterExtents& cluster = *extents;
   round_time_ = cluster.start_time;
   if (catalog_.writer_id == 0) limit_version1_times(catalog_, cluster.start_time);
-  KEELKV_RETURN_IF_ERROR(follow_cluster_map(cluster));
+  if (Status status = follow_cluster_map(cluster); !status) {
+    if (status.error().code == ErrorCode::kUnavailable)
+      follow_log_nodes(/*reloads_configuration=*/true);
+    return status;
+  }
   Status status = archive_shards(cluster);
   apply_retention(cluster.start_time);
   return status;
 }
 
 // The log nodes can be replaced while the rounds fail. The round reports its own error instead.
-void Archiver::follow_log_nodes() {
+void Archiver::follow_log_nodes(bool reloads_configuration) {
   if (!is_cluster_identified_) return;
-  const Result<LogExtents> extents =
-      query_system_log(log_nodes_, list_log_nodes(), catalog_.cluster_id);
-  if (!extents || !follow_system_log(*extents) || map_.cluster.id != catalog_.cluster_id) return;
+  std::set<io::PeerAddress> nodes = list_log_nodes();
+  if (reloads_configuration && options_.reload_log_nodes) nodes.merge(options_.reload_log_nodes());
+  const Result<LogExtents> extents = query_system_log(log_nodes_, nodes, catalog_.cluster_id);
+  if (!extents || !follow_system_log(*extents, round_map_) ||
+      map_.cluster.id != catalog_.cluster_id)
+    return;
   const std::lock_guard lock(hold_mutex_);
   holding_nodes_ = list_log_nodes();
 }
@@ -225,8 +261,10 @@ Status Archiver::begin_archive(UnixMilliseconds now) {
         "archive in an empty location");
   }
   catalog_.cluster_id = map_.cluster.id;
-  catalog_.creation_time = creation_time_ <= now ? creation_time_ : 0;
-  return write_catalog();
+  catalog_.creation_time = round_map_.creation_time <= now ? round_map_.creation_time : 0;
+  KEELKV_RETURN_IF_ERROR(write_catalog());
+  if (const auto hold = update_trim_hold()) send_trim_hold(log_nodes_, list_log_nodes(), *hold);
+  return {};
 }
 
 Status Archiver::write_catalog() {
@@ -250,13 +288,7 @@ void Archiver::collect_background_results() {
 }
 
 std::set<io::PeerAddress> Archiver::list_log_nodes() const {
-  if (!map_.is_initialized()) return options_.log_nodes;
-  std::set<io::PeerAddress> nodes;
-  for (const auto& [name, node] : map_.nodes) {
-    if (node.role != config::NodeRole::kLog) continue;
-    nodes.insert(log::get_peer_address(control::make_node_address(node)));
-  }
-  return nodes;
+  return map_.is_initialized() ? list_mapped_log_nodes(map_) : options_.log_nodes;
 }
 
 std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog) const {
@@ -270,41 +302,39 @@ std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog
   return hold;
 }
 
-Status Archiver::follow_system_log(const LogExtents& extents) {
+Status Archiver::follow_system_log(const LogExtents& extents, FollowedMap& followed) const {
   // The log is that of a new cluster or of a forced recovery, so the map must identify it again.
-  bool is_other_log = !extents.may_contain(map_position_);
+  bool is_other_log = !extents.may_contain(followed.position);
   // A new cluster's log can have the same positions, and its nodes learn their ID only later.
   const auto lacks_id = [](const MemberExtent& member) { return member.extent.cluster_id.empty(); };
-  if (!is_other_log && map_.is_initialized() && std::ranges::any_of(extents.members, lacks_id)) {
+  if (!is_other_log && followed.map.is_initialized() &&
+      std::ranges::any_of(extents.members, lacks_id)) {
     KEELKV_ASSIGN_OR_RETURN(const std::string cluster_id, read_cluster_id(log_nodes_, extents));
-    is_other_log = cluster_id != map_.cluster.id;
+    is_other_log = cluster_id != followed.map.cluster.id;
   }
-  if (is_other_log) {
-    map_ = {};
-    map_position_ = {};
-    map_watermark_ = {};
-  }
-  if (extents.is_trimmed(map_position_.lsn + 1)) {
+  if (is_other_log) followed = {};
+  if (extents.is_trimmed(followed.position.lsn + 1)) {
     KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot, download_map(log_nodes_, extents));
-    map_ = std::move(snapshot.map);
-    map_position_ = snapshot.position;
+    followed.map = std::move(snapshot.map);
+    followed.position = snapshot.position;
   }
-  for (CommittedReader reader(log_nodes_, kSystemShardId, extents, map_position_);
+  for (CommittedReader reader(log_nodes_, kSystemShardId, extents, followed.position);
        !reader.is_at_end();) {
     KEELKV_ASSIGN_OR_RETURN(const std::string entries, reader.read_entries());
     for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
-      if (!map_.is_initialized()) creation_time_ = log::get_entry_time(entry->header);
-      KEELKV_RETURN_IF_ERROR(apply_system_entry(*entry, map_));
-      map_position_ = entry->get_end();
+      if (!followed.map.is_initialized())
+        followed.creation_time = log::get_entry_time(entry->header);
+      KEELKV_RETURN_IF_ERROR(apply_system_entry(*entry, followed.map));
+      followed.position = entry->get_end();
     }
   }
-  if (map_.is_initialized()) return {};
+  if (followed.map.is_initialized()) return {};
   return make_error(ErrorCode::kUnavailable, "no log node has an initialized cluster");
 }
 
 Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   const LogExtents& extents = cluster.logs[kSystemShardId];
-  Status log_status = follow_system_log(extents);
+  Status log_status = follow_system_log(extents, round_map_);
   if (!map_.is_initialized()) return log_status;
   if (catalog_.cluster_id.empty()) KEELKV_RETURN_IF_ERROR(begin_archive(cluster.end_time));
   if (catalog_.cluster_id != map_.cluster.id) {
@@ -314,8 +344,8 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   is_cluster_identified_ = true;
   KEELKV_RETURN_IF_ERROR(log_status);
   update_shard_list(catalog_, map_, {catalog_.complete_until, cluster.end_time + 1});
-  return map_watermark_.advance_time(extents, cluster.start_time, map_position_.lsn,
-                                     catalog_.complete_until);
+  return round_map_.watermark.advance_time(extents, cluster.start_time, round_map_.position.lsn,
+                                           catalog_.complete_until);
 }
 
 Status Archiver::archive_shards(const ClusterExtents& cluster) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -16,6 +17,8 @@ struct ArchiverOptions {
   Duration retention{};  // Zero keeps everything.
   // If false, the hold outlasts the archiver until it expires, so that a restart leaves no gap.
   bool releases_trim_hold = true;
+  // Returns the log nodes that are configured now. It is called when the known ones fail.
+  std::function<std::set<io::PeerAddress>()> reload_log_nodes = {};
 };
 
 // Copies a cluster's committed entries and its snapshots to an archive. It reads only from the log
@@ -36,7 +39,8 @@ class Archiver {
   // Verifies some objects of every shard. The next round records the damage.
   Status verify_shards();
 
-  // Thread-safe. Repeats the last trim hold, which rounds do not while the archive fails or hangs.
+  // Repeats the last trim hold, which rounds do not while the archive fails or hangs, and extends
+  // it to added log nodes. One other thread may call it concurrently with the other methods.
   void renew_trim_hold();
 
   // Returns the catalog as it was last written.
@@ -50,16 +54,24 @@ class Archiver {
   void wait_for_background_work() const;
 
  private:
+  struct FollowedMap {
+    control::ClusterMap map;
+    log::Position position;
+    Watermark watermark;
+    UnixMilliseconds creation_time = 0;
+  };
+
   Status check_stored_catalog();
   Status report_other_writer(const Catalog& stored);
   Status begin_archive(UnixMilliseconds now);
   Status write_catalog();
   Status archive_cluster();
-  void follow_log_nodes();
+  void follow_log_nodes(bool reloads_configuration = false);
+  std::optional<log::HoldTrimming> update_trim_hold();
   void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
   std::optional<log::HoldTrimming> make_trim_hold(const Catalog& catalog) const;
-  Status follow_system_log(const LogExtents& extents);
+  Status follow_system_log(const LogExtents& extents, FollowedMap& followed) const;
   Status follow_cluster_map(ClusterExtents& cluster);
   Status archive_shards(const ClusterExtents& cluster);
   void apply_retention(UnixMilliseconds now);
@@ -83,16 +95,18 @@ class Archiver {
   } other_catalog_;
   bool is_cluster_identified_ = false;  // The cluster is known to be the archive's.
   bool is_archive_writable_ = false;
-  // The mutex guards the last hold and the nodes to which it was sent.
+  // The mutex guards the next four members: the last hold and its cluster, and the log nodes that
+  // the last round and the last renewal have found.
   std::mutex hold_mutex_;
   std::optional<log::HoldTrimming> trim_hold_;
+  std::string held_cluster_id_;
   std::set<io::PeerAddress> holding_nodes_;
+  std::set<io::PeerAddress> discovered_nodes_;
+  FollowedMap renewal_map_;  // Only renew_trim_hold() uses it.
   UnixMilliseconds round_time_ = 0;
 
-  control::ClusterMap map_;
-  log::Position map_position_;
-  Watermark map_watermark_;
-  UnixMilliseconds creation_time_ = 0;
+  FollowedMap round_map_;
+  const control::ClusterMap& map_ = round_map_.map;
 
   std::map<ShardId, ShardArchiver> shard_archivers_;
   Verifier verifier_;

@@ -61,7 +61,8 @@ std::map<ShardId, LogExtents> group_extents(const std::vector<NodeQuery>& querie
   std::map<ShardId, LogExtents> logs;
   for (const NodeQuery& query : queries) {
     for (const log::LogExtent& extent : query.extents) {
-      if (extent.is_voting) logs[extent.shard].members.push_back({query.address, extent});
+      LogExtents& log = logs[extent.shard];
+      (extent.is_voting ? log.members : log.nonvoting_members).push_back({query.address, extent});
     }
   }
   return logs;
@@ -129,6 +130,22 @@ bool LogExtents::may_contain(log::Position position) const {
   const log::Position end =
       get_end_position(*std::ranges::max_element(members, {}, get_end_position));
   return *bound == position.lsn && (end.epoch == 0 || end.lsn != *bound || end == position);
+}
+
+void LogExtents::adopt_nonvoting_members() {
+  if (find_acknowledged_bound()) return;
+  std::set<std::string_view> sites;
+  Epoch latest_epoch = 0;
+  for (const std::vector<MemberExtent>* group : {&members, &nonvoting_members}) {
+    for (const MemberExtent& member : *group) {
+      sites.insert(member.node.site);
+      latest_epoch = std::max(latest_epoch, member.extent.last_epoch);
+    }
+  }
+  if (sites.size() < log::kMemberCount || latest_epoch == 0) return;
+  for (const MemberExtent& member : nonvoting_members) {
+    if (member.extent.last_epoch == latest_epoch) members.push_back(member);
+  }
 }
 
 void LogExtents::adopt_latest_log() {
@@ -204,8 +221,9 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
 }
 
 Result<LogExtents> query_system_log(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
-                                    std::string_view cluster_id) {
-  std::vector<NodeQuery> queries = start_queries(nodes, addresses, std::nullopt);
+                                    std::string_view cluster_id,
+                                    const std::optional<log::HoldTrimming>& hold) {
+  std::vector<NodeQuery> queries = start_queries(nodes, addresses, hold);
   run_step(queries, read_extents);
   KEELKV_RETURN_IF_ERROR(remove_other_clusters(queries, cluster_id));
   return group_extents(queries)[kSystemShardId];

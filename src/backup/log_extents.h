@@ -19,6 +19,7 @@ struct MemberExtent {
 struct LogExtents {
   // Only voting members: another may hold a history that a forced recovery has discarded.
   std::vector<MemberExtent> members;
+  std::vector<MemberExtent> nonvoting_members = {};
 
   // Returns an LSN at or above every write that was acknowledged before the query began. Such a
   // write is in two sites, so one of any two sites has it. Returns nothing without two sites.
@@ -27,6 +28,10 @@ struct LogExtents {
   // Returns false if the log is known to lack the entry at `position`, which was committed. A
   // longer log is checked when its entries are read.
   bool may_contain(log::Position position) const;
+
+  // A member that has rebooted votes again only under a leader, which a removed shard never gets.
+  // If every site has answered, this counts those whose logs end in the latest epoch as members.
+  void adopt_nonvoting_members();
 
   // Makes the whole log of the member with the highest position readable. That log has every
   // committed entry, and may end with uncommitted ones. Does nothing without two sites.
@@ -57,7 +62,8 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
 
 // Works like query_extents() for the system log alone, and takes whichever nodes answer.
 Result<LogExtents> query_system_log(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
-                                    std::string_view cluster_id);
+                                    std::string_view cluster_id,
+                                    const std::optional<log::HoldTrimming>& hold = {});
 
 // A node that does not answer keeps its previous hold until that expires.
 void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,

@@ -30,14 +30,15 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
   if (snapshot) add_snapshot(*snapshot, cluster.end_time, state);
 
   const auto log = cluster.logs.find(shard_);
-  if (log == cluster.logs.end()) return make_error(ErrorCode::kUnavailable, "no member answers");
-  LogExtents extents = log->second;
+  LogExtents extents = log != cluster.logs.end() ? log->second : LogExtents();
   // No leader will report the last commits of a removed shard. It had committed the departure of
   // its last slots before `removal_time`, so the uncommitted entries after that change no key.
   if (state.removal_time && *state.removal_time <= cluster.start_time &&
       !reach_injection_point("bug_wait_for_commits_of_removed_shard")) {
+    extents.adopt_nonvoting_members();
     extents.adopt_latest_log();
   }
+  if (extents.members.empty()) return make_error(ErrorCode::kUnavailable, "no member answers");
   const Lsn archived_lsn = state.spans.back().end.lsn;
   if (!extents.may_contain(state.spans.back().end)) {
     return make_error(ErrorCode::kCorruption,

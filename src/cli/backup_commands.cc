@@ -51,14 +51,26 @@ struct BackupArguments {
   bool runs_once = false;
 };
 
+std::set<io::PeerAddress> list_configured_log_nodes(const config::Configuration& configuration) {
+  std::set<io::PeerAddress> nodes;
+  for (const config::NodeConfiguration& node : configuration.nodes) {
+    if (node.role != config::NodeRole::kLog) continue;
+    nodes.insert({node.name, node.site, {node.host, node.peer_port}});
+  }
+  return nodes;
+}
+
 Result<backup::ArchiverOptions> make_archiver_options(const BackupArguments& arguments,
                                                       const config::Configuration& configuration) {
   backup::ArchiverOptions options;
   options.releases_trim_hold = arguments.runs_once;
-  for (const config::NodeConfiguration& node : configuration.nodes) {
-    if (node.role != config::NodeRole::kLog) continue;
-    options.log_nodes.insert({node.name, node.site, {node.host, node.peer_port}});
-  }
+  options.log_nodes = list_configured_log_nodes(configuration);
+  options.reload_log_nodes = [path = arguments.configuration_path] {
+    const Result<config::Configuration> current = config::load_configuration(path);
+    if (current) return list_configured_log_nodes(*current);
+    log_warning("cannot reload the configuration: {}", current.error().message);
+    return std::set<io::PeerAddress>();
+  };
   KEELKV_ASSIGN_OR_RETURN(options.snapshot_interval,
                           config::parse_duration(arguments.snapshot_interval));
   KEELKV_ASSIGN_OR_RETURN(options.retention, config::parse_duration(arguments.retention));

@@ -28,7 +28,8 @@ LogCatalog::LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& se
       service_(service),
       site_(std::move(site)),
       request_poll_(std::move(request_poll)) {
-  if (!service_.list_logs().empty()) trim_holds_.record_restart(MonotonicClock::now());
+  has_awaited_holds_ = !service_.list_logs().empty();
+  if (has_awaited_holds_) trim_holds_.record_restart(MonotonicClock::now());
 }
 
 template <typename Function>
@@ -78,10 +79,22 @@ LogOverview LogCatalog::make_overview(ShardId shard) const {
   return log;
 }
 
+bool LogCatalog::has_moved_here(ShardId shard) const {
+  const LogStatus status = service_.get_status(shard).value();
+  return std::ranges::any_of(status.state.membership, [this](const Member& member) {
+    return member.node.site == site_ && member.move_epoch != 0;
+  });
+}
+
 // A reader that a trim overtakes loads the whole snapshot, and that load makes other readers lag.
 bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
   if (storage_.get_statistics().is_space_low()) return false;
   const MonotonicTime now = MonotonicClock::now();
+  // A running backup may not know yet that this node has been added.
+  if (!has_awaited_holds_ && has_moved_here(shard)) {
+    has_awaited_holds_ = true;
+    trim_holds_.record_restart(now);
+  }
   if (trim_holds_.is_held(shard, lsn, now)) return true;
   if (service_.has_reader_before(shard, lsn) || !storage_.list_open_snapshots(shard).empty()) {
     trim_delays_.try_emplace(shard, TrimDelay{.start_time = now}).first->second.last_reader_time =

@@ -97,6 +97,7 @@ class LogCatalog {
 
   LogExtent get_extent(ShardId shard) const;
   LogOverview make_overview(ShardId shard) const;
+  bool has_moved_here(ShardId shard) const;
   bool should_delay_trim(ShardId shard, Lsn lsn);
 
   io::EventLoop& loop_;
@@ -107,6 +108,7 @@ class LogCatalog {
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
   std::map<ShardId, TrimDelay> trim_delays_;  // These trims wait for a reader.
   TrimHolds trim_holds_;
+  bool has_awaited_holds_ = false;
 };
 
 }  // namespace keelkv::log

@@ -59,6 +59,12 @@ def run_pipeline(address, commands, batch_size=1000):
     return replies
 
 
+def write_numbered_keys(cluster, prefix):
+    router = create_router(cluster)
+    for index in range(30):
+        call_checked(router, "SET", f"{prefix}:{index}", 1)
+
+
 def list_keys(cluster):
     primaries = [shard["primary"]["address"] for shard in cluster.get_status()["shards"]]
     return sorted(
@@ -125,6 +131,14 @@ class Archive:
             timeout_s,
             "the archive to cover the present",
         )
+
+    def check_key_count(self, time_text, expected_count):
+        """Returns whether the archive has that many keys at the time, and a description."""
+        arguments = ["restore", *self.options, "--check", "--time", time_text]
+        result = run_keelkv(*arguments, check=False, env=self.environment)
+        output = (result.stdout or result.stderr).strip()
+        description = f"expected {expected_count} keys at {time_text}; got: {output}"
+        return f"has {expected_count} keys" in output, description
 
     def make_restore_arguments(self, address, unix_seconds=None, *options):
         time_option = ["--time", format_time(unix_seconds)] if unix_seconds else []

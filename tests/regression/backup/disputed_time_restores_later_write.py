@@ -16,12 +16,7 @@ from regression.documented.cluster_helpers import (
     get_site,
     leave_two_machines,
 )
-from regression.scenario import IS_CONTROL, ErrorReply, run_keelkv, run_main, wait_until
-
-
-def check_archive(archive, time_text):
-    result = run_keelkv("restore", *archive.options, "--check", "--time", time_text, check=False)
-    return (result.stdout or result.stderr).strip()
+from regression.scenario import IS_CONTROL, ErrorReply, run_main, wait_until
 
 
 def main():
@@ -48,10 +43,9 @@ def main():
         cluster.run_local("start", failed_site)
         cluster.wait_until_healthy()
         archive.run_backup_once()
-        output = check_archive(archive, restore_time)
-        if refusal := re.search(r"exclude them with --time (\S+),", output):
-            output = check_archive(archive, refusal[1])
-    return output.startswith("The archive has 1 keys"), f"expected 1 key; got: {output}"
+        result = archive.check_key_count(restore_time, 1)
+        refusal = re.search(r"exclude them with --time (\S+),", result[1])
+        return archive.check_key_count(refusal[1], 1) if refusal else result
 
 
 run_main(main)

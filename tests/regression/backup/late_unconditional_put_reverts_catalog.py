@@ -10,7 +10,7 @@ import threading
 
 from regression.backup.backup_helpers import Archive, call_checked, create_router, format_time
 from regression.backup.s3_mock import CREDENTIALS, S3Mock
-from regression.scenario import IS_CONTROL, Cluster, run_keelkv, run_main, wait_until
+from regression.scenario import IS_CONTROL, Cluster, run_main, wait_until
 
 
 def main():
@@ -40,17 +40,13 @@ def main():
         reported_time = format_time(archive.get_times()["latest"])
         if not IS_CONTROL:
             complete_put()
-        outputs = []
         for _ in range(2):
-            arguments = ["restore", *archive.options, "--check", "--time", reported_time]
-            result = run_keelkv(*arguments, check=False, env=archive.environment)
-            outputs.append((result.stdout or result.stderr).strip())
+            is_restorable, description = archive.check_key_count(reported_time, 1)
+            if not is_restorable:
+                return False, description
             archive.run_backup_once()
     copy_count = sum(name.startswith("numbered-catalogs/") for name in server.objects)
-    return (
-        all(output.startswith("The archive has 1 keys") for output in outputs) and copy_count <= 1,
-        f"expected 1 key at the reported time; got {outputs}, and {copy_count} numbered copies",
-    )
+    return copy_count <= 1, f"expected at most 1 numbered copy; got {copy_count}"
 
 
 run_main(main)
