@@ -141,10 +141,10 @@ inline void ReplyGate::pass_reply(const Mark& mark, Lsn uncommitted_lsn, Consume
                          is_last ? &buffer_ : nullptr);
 }
 
-void ReplyGate::insert_bytes(std::size_t position, std::string_view bytes) {
+void ReplyGate::prepend_to_reply(std::size_t position, std::string_view bytes) {
   buffer_.insert(position, bytes);
-  for (auto mark = marks_.rbegin(); mark != marks_.rend() && mark->begin >= position; ++mark) {
-    mark->begin += bytes.size();
+  for (auto mark = marks_.rbegin(); mark != marks_.rend() && mark->end > position; ++mark) {
+    if (mark->begin > position) mark->begin += bytes.size();
     mark->end += bytes.size();
   }
 }

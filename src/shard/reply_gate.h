@@ -69,8 +69,9 @@ class ReplyGate {
   std::size_t get_held_reply_count() const { return marks_.size() - first_mark_index_; }
   bool is_empty() const { return get_held_bytes() == 0 && get_held_reply_count() == 0; }
   void free_if_empty();
-  // Inserts ungated `bytes` ahead of the unreleased reply that begins at `position` of the buffer.
-  void insert_bytes(std::size_t position, std::string_view bytes);
+  // Inserts `bytes` ahead of the last reply, which begins at `position` of the buffer. If that is
+  // gated, they are held and replaced with it.
+  void prepend_to_reply(std::size_t position, std::string_view bytes);
 
   // Declares that all requests so far arrived in `round` or before. Their confirmation can then be
   // sent before they execute. An owner that calls this once must call it for every arrival.

@@ -374,6 +374,7 @@ def test_own_write_of_an_unlisted_key_is_invalidated_before_its_reply(address):
         [("EVAL", f"for index = 1, 1e7 do end {write}", 1, "{a}")],
         [("EVAL", f"{write} return redis.error_reply('failed')", 1, "{a}")],
         [("EVAL", f"for i = 1, 2e4 do redis.call('DEL', '{{a}}' .. i) end {write}", 1, "{a}")],
+        [("EVAL", f"{write} return string.rep('x', 4e6)", 1, "{a}")],
         [("EVAL", "redis.call('FLUSHALL')", 0)],
         [("MULTI",), ("EVAL", write, 1, "{a}"), ("EXEC",)],
         [("IDEMPOTENT", "{a}token", "EVAL", write, 1, "{a}")],

@@ -106,7 +106,12 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
 }
 
 void ClientTracker::finish_request(std::size_t reply_begin) {
-  if (count_forwarded_requests(client_) == 0) invalidate_before_reply(reply_begin);
+  if (count_forwarded_requests(client_) == 0) {
+    // The written keys depend on uncommitted state, so they can only leave with a gated reply.
+    if (options_.redirect_id != 0 || reply_begin == client_.get_reply().get_position())
+      forget_script_writes();
+    invalidate_before_reply(reply_begin);
+  }
   const CommandSpec* const command = client_.get_last_command();
   if (client_.find_command_queue() == nullptr &&
       (command == nullptr || !command->name.starts_with("client|")))
@@ -131,8 +136,20 @@ void ClientTracker::add_script_writes(const ScriptReads& reads, std::size_t requ
   keys.written_bytes = reads.written_bytes;
 }
 
-void ClientTracker::begin_forwarded_reply() {
-  invalidate_before_reply(client_.get_reply().get_position());
+void ClientTracker::forget_script_writes() {
+  for (auto& [index, keys] : request_keys_) {
+    keys.written_keys.clear();
+    keys.written_bytes = 0;
+  }
+}
+
+void ClientTracker::begin_forwarded_reply(std::size_t reply_begin, bool is_error,
+                                          bool has_unknown_writes) {
+  // An error may have replaced the reply of an execution that never commits.
+  if (ScriptReads& keys = get_request_keys(0);
+      has_unknown_writes || (is_error && keys.written_bytes > 0))
+    keys.written_bytes = ScriptReads::kMaxBytes + 1;
+  invalidate_before_reply(reply_begin);
   ++forwarded_reply_count_;
 }
 
@@ -149,9 +166,9 @@ void ClientTracker::invalidate_before_reply(std::size_t reply_begin) {
   }
   shard::ReplyGate& gate = client_.get_output().get_gate();
   if (node.mapped().has_unlisted_writes()) {
-    gate.insert_bytes(reply_begin, route_invalidation(std::nullopt));
+    gate.prepend_to_reply(reply_begin, route_invalidation(std::nullopt));
   } else if (!keys.empty()) {
-    gate.insert_bytes(reply_begin, route_invalidation(keys));
+    gate.prepend_to_reply(reply_begin, route_invalidation(keys));
   }
 }
 

@@ -49,14 +49,15 @@ class ClientTracker {
   void begin_request(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Call this once the request's reply has its position in the output.
   void finish_request(std::size_t reply_begin);
-  // Call this before each reply of a forwarded request is appended to the output.
-  void begin_forwarded_reply();
+  // Call this for each reply of a forwarded request, with its position in the output.
+  void begin_forwarded_reply(std::size_t reply_begin, bool is_error, bool has_unknown_writes);
   // Returns whether the reads of the last request that has begun are tracked.
   bool is_request_cached() const { return is_request_cached_; }
   // If `may_have_changed`, the port may have reported a later change of the keys already.
   void add_script_reads(const ScriptReads& reads, bool may_have_changed);
   // `request_index` counts the unanswered forwarded requests ahead of the script's.
   void add_script_writes(const ScriptReads& reads, std::size_t request_index);
+  void forget_script_writes();
   // The client's current request has blocked on this node.
   void handle_blocking();
   // Invalidates all keys ahead of a blocked request, behind which other invalidations wait.

@@ -302,7 +302,8 @@ void GatewayClient::free_empty_buffers() {
 void GatewayClient::send_state() {
   state_->has_lost_watch = !is_known_to_primary_ && requests_[0].follows_watch &&
                            !reach_injection_point("bug_forget_lost_watch");
-  const ClientTracker* const tracker = client_.find_tracker();
+  ClientTracker* const tracker = client_.find_tracker();
+  if (tracker != nullptr) tracker->forget_script_writes();
   // The log does not tell an expiry from a write of the client that has met it.
   const bool needs_expiry = tracker != nullptr && tracker->get_options().ignores_own_writes &&
                             client_.get_port_executor().get_role() != shard::Role::kPrimary;
@@ -493,7 +494,7 @@ void GatewayClient::release_durable_replies() {
         request.reply_bytes > kReplyWindowBytes && request.reply_bytes == received_bytes_.size();
     if (may_move_reply && !request.is_muted) [[unlikely]] {
       move_reply_to_output();
-      answer_first_request({});
+      answer_first_request({}, request.reply_bytes);
       continue;
     }
     if (may_move_reply && split_block_ && requests_.size() == 1) [[unlikely]] {
@@ -506,19 +507,21 @@ void GatewayClient::release_durable_replies() {
   }
 }
 
-void GatewayClient::answer_first_request(std::string_view reply) {
+void GatewayClient::answer_first_request(std::string_view reply, std::size_t moved_bytes) {
   const Request& request = requests_[0];
+  bool has_unknown_writes = false;
   if (reply.starts_with('-')) [[unlikely]] {
     if (request.may_write && client_.record_write_error(reply))
       failed_end_sequence_ = get_next_sequence();
   } else if (request.has_tracked_script &&
              !(gateway_.is_active() && gateway_.has_version_3_primary())) [[unlikely]] {
     // Neither the log nor a primary of release 0.3 tells which keys the script has used.
-    if (request.may_write) client_.find_tracker()->invalidate_all_at_once();
+    has_unknown_writes = request.may_write;
     client_.find_tracker()->send_invalidation(std::nullopt);
   }
   if (ClientTracker* tracker = client_.find_tracker()) [[unlikely]] {
-    tracker->begin_forwarded_reply();
+    tracker->begin_forwarded_reply(client_.get_reply().get_position() - moved_bytes,
+                                   reply.starts_with('-'), has_unknown_writes);
   }
   std::string& output = client_.get_output().get_gate().get_buffer();
   if (!request.is_muted) [[likely]] {

@@ -160,7 +160,8 @@ class GatewayClient {
   // Returns false if `following_bytes` violates the protocol.
   bool handle_reply_part(std::string_view part, std::uint64_t following_bytes);
   void move_reply_to_output();
-  void answer_first_request(std::string_view reply);
+  // The output already ends with `moved_bytes` of the reply.
+  void answer_first_request(std::string_view reply, std::size_t moved_bytes = 0);
   void answer_logged_requests(SequenceNumber end_sequence, SequenceNumber uncertain_end_sequence);
   void repeat_reads(SequenceNumber end_sequence, const shard::ReceiptListener::Context& context);
   void store_recovered_reply(SequenceNumber sequence, std::string_view reply);
