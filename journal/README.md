@@ -264,6 +264,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [publish-after-failed-write.md](publish-after-failed-write.md): Bug: a message was delivered although the write before it had failed.
 - [publish-fan-out.md](publish-fan-out.md): Bug: one message to many subscribers exceeded the memory limit.
 - [quadratic-pattern-matching.md](quadratic-pattern-matching.md): Bug: a pattern of a subscription or an ACL rule stalled its worker.
+- [quarantine-deletes-unreplicated-prefix.md](quarantine-deletes-unreplicated-prefix.md): A returning member deleted the second copy of a recovered log.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
 - [recovered-map-has-other-shards.md](recovered-map-has-other-shards.md): A recovered map lacked an added shard, or listed a removed one.

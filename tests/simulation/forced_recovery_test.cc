@@ -39,6 +39,32 @@ class ForcedRecovery : public MutatedLogScenario {
     return get_session(kSiteA).get_commit_position();
   }
 
+  // Leaves a forced recovery from log-a1 unfinished, and starts log-c1, which has later commits.
+  // Returns a position that both logs contain.
+  log::Position return_during_recovery() {
+    application_->allow_data_loss();
+    const log::Position commit = get_log_node(kSiteA).find_log(kShardId)->get_commit_position();
+    get_log_node(kSiteA).kill();
+    run_for(1s);
+    get_log_node(kSiteC).kill();
+    get_log_node(kSiteB).wipe_disk();
+    restart_data_nodes();
+    for (const char* name : {"log-a1", "log-c1"}) cluster_->get_network().cut_path(name, "log-b1");
+    for (const std::size_t index : {kSiteA, kSiteB}) get_log_node(index).start();
+    run_for(3s);
+    get_session(kSiteA).force_recover({});
+    run_for(1s);
+    get_log_node(kSiteC).start();
+    return commit;
+  }
+
+  void end_interruption_of_recovery() {
+    for (const char* name : {"log-a1", "log-c1"})
+      cluster_->get_network().restore_path(name, "log-b1");
+    get_log_node(kSiteB).start();
+    get_session(kSiteA).force_recover({});
+  }
+
   void save_replica(log::Position position) {
     cluster_->publish_snapshot(get_data_node(kSiteA), kShardId,
                                {position, encode(get_history().records[position.lsn].state)});
@@ -166,6 +192,27 @@ TEST_P(ForcedRecovery, AdoptsLogThatUnfinishedRecoveryHasLeftOut) {
   require(commits_within(5s), "the shard recovers");
   cluster_->get_network().restore_path("log-a1", "log-b1");
   get_log_node(kSiteA).start();
+}
+
+TEST_P(ForcedRecovery, DivergedMemberKeepsLogUntilOthersCommit) {
+  start_with_bug("bug_lead_diverged_member_before_commit");
+  return_during_recovery();
+  const log::Position end = get_log_node(kSiteC).find_log(kShardId)->get_end();
+  run_for(6s);
+  require(get_log_node(kSiteC).find_log(kShardId)->get_end() == end, "log-c1 keeps its log");
+  end_interruption_of_recovery();
+}
+
+TEST_P(ForcedRecovery, DivergedMemberOfQuorumQuarantinesWholeLog) {
+  start_with_bug("bug_delete_unreplicated_prefix");
+  const log::Position commit = return_during_recovery();
+  get_log_node(kSiteB).kill();
+  run_for(3s);
+  get_session(kSiteA).force_recover({});
+  ASSERT_TRUE(commits_within(5s));
+  require(get_log_node(kSiteC).has_quarantined(kShardId, {commit.epoch, 2}),
+          "log-c1 quarantines the adopted records too");
+  end_interruption_of_recovery();
 }
 
 // Log-a1 would be a sole source, but its restart was not observed. The other members are empty.

@@ -354,6 +354,7 @@ Membership Election::get_elected_membership() const {
   Membership membership = prepare_.proposed_membership;
   for (std::size_t index = 0; is_forced_ && index < kMemberCount; ++index) {
     if (!promises_[index]) membership[index].discard_epoch = prepare_.epoch;
+    if (must_postpone_member(index)) membership[index].incarnation = 0;
   }
   // This repeats the forced recovery in an epoch that outranks the outvoted branch. It is not in
   // the Prepare, because only the promises show that the statuses of the majority were current.
@@ -495,6 +496,19 @@ Electorate Election::get_promisers() const {
     if (promises_[index]) reports[index / kMemberCount][index % kMemberCount] = &*promises_[index];
   }
   return select_electorate(prepare_.proposed_membership, reports[0], reports[1]);
+}
+
+// A Lead would make a member with a diverged, obsolete log delete the adopted records too. If the
+// other two can commit without it, it stays their second copy until a reconfiguration names it.
+bool Election::must_postpone_member(std::size_t index) const {
+  const auto has_promised = [](const auto& promise) { return promise.has_value(); };
+  return std::ranges::all_of(std::span(promises_).first(kMemberCount), has_promised) &&
+         index != get_source_index() &&
+         has_obsolete_data(prepare_.proposed_membership[index], *promises_[index]) &&
+         get_adopted_history().find_common_lsn(histories_[index], promises_[index]->end.lsn) > 0 &&
+         (promises_[index]->end.lsn > get_adopted_end().lsn ||
+          !get_adopted_history().contains(promises_[index]->end)) &&
+         !reach_injection_point("bug_lead_diverged_member_before_commit");
 }
 
 // The members of an earlier forced recovery may have lost its log before they had copied it. The

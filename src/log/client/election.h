@@ -171,6 +171,7 @@ class Election {
   bool has_required_promises() const;
   Position get_usable_end(const LogStatus& status) const;
   Electorate get_promisers() const;
+  bool must_postpone_member(std::size_t index) const;
   bool may_adopt_obsolete_log(std::size_t index) const;
   // Returns the promise of each participant whose log may be adopted.
   std::array<const LogStatus*, kParticipantCount> get_usable_logs() const;

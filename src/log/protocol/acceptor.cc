@@ -335,7 +335,13 @@ bool Acceptor::reconcile_with_leader(const Lead& lead, bool is_obsolete) {
     }
   }
   reach_injection_point("log_discarded_by_leader");
-  discard_log(lead.membership, lead.history);
+  // Until a forced recovery has committed, only one other disk may have the records that it
+  // adopted.
+  const Member* member = find_own_member(lead.membership);
+  const bool keeps_prefix = is_obsolete && member != nullptr &&
+                            lead.commit.epoch < member->discard_epoch &&
+                            !reach_injection_point("bug_delete_unreplicated_prefix");
+  discard_log(lead.membership, keeps_prefix ? EpochHistory{} : lead.history);
   return true;
 }
 
