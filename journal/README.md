@@ -192,6 +192,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
 - [drifted-member.md](drifted-member.md): A member whose clock had drifted blocked an election.
+- [early-finalization.md](early-finalization.md): An early finalization made all log nodes refuse their own directories.
 - [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.

@@ -15,7 +15,7 @@ A directory without an ID took any ID, as it must during an upgrade.
 A node whose logs come from an earlier release and have no ID serves nothing until it has passed an `IdentityCheck`. It asks the other log nodes for the status of its logs, which 0.3.0 answers too.
 Incarnations are random, so two copies of a log whose memberships share one are *related*: they belong to one cluster. [log-node.md](../docs/contributors/log-node.md) has the rules. A refused node exits, and deletes nothing.
 
-The finalization needs every log node, so each has its cluster's ID before any stores cluster version 3. From then on, a directory without an ID is refused even if it is related.
+Each log node [has its cluster's ID](early-finalization.md) before any stores cluster version 3. From then on, a directory without an ID is refused even if it is related.
 
 A directory whose logs were younger than its last checkpoint counted as empty, and skipped the check. Recovery now decides that after the journal's replay.
 

@@ -41,6 +41,7 @@ struct NodeView {
   ClusterVersion stored_version = ClusterVersion::k1;
   std::set<std::string> outdated_peers;
   bool has_damaged_files = false;
+  bool has_cluster_id = false;
 
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;

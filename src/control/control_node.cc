@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "control/election_order.h"
 #include "control/planning/trimming.h"
+#include "control/planning/upgrading.h"
 #include "control/removed_log_nodes.h"
 #include "control/topology_builder.h"
 #include "shard/shard.h"
@@ -362,7 +363,7 @@ void ControlNode::run_update() {
     forget_removed_log_nodes(get_map(), mapped_node_names_, configuration_);
   const ClusterMap& map = get_map();
   const std::vector<NodeRecord> nodes = list_nodes();
-  peers_.require_version(map.get_required_version());
+  peers_.require_version(map.get_required_version(), choose_log_node_version(map, view_));
   peers_.set_nodes(nodes);
   if (has_unpublished_map() && map.is_initialized()) {
     system_log_.get_session().set_seeds(list_log_nodes(nodes));

@@ -85,7 +85,8 @@ void PeerConnections::probe_unmapped_nodes(const ClusterMap& map,
   }
 }
 
-void PeerConnections::require_version(ClusterVersion version) {
+void PeerConnections::require_version(ClusterVersion version, ClusterVersion log_node_version) {
+  log_node_version_ = std::max(log_node_version_, log_node_version);
   required_version_ = std::max(required_version_, version);
   context_.versions->require_cluster_version(version);
 }
@@ -268,6 +269,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.held_logs = std::move(status->held_shards);
   view.version = std::move(status->release);
   view.supported_version = status->supported_version;
+  view.has_cluster_id = !status->cluster_id.empty();
   view.stored_version = status->stored_version;
   view.outdated_peers = std::move(status->outdated_peers);
   exchange_.handle_complete_status(node, MonotonicClock::now());
@@ -302,7 +304,7 @@ void PeerConnections::finish_requests_to(const std::string& node,
 
 void PeerConnections::poll_log_node(const std::string& node) {
   if (io::PeerChannel* channel = find_channel(node, NodeRole::kLog)) {
-    channel->send_message(log::LogNodeStatusRequest{.required_version = required_version_,
+    channel->send_message(log::LogNodeStatusRequest{.required_version = log_node_version_,
                                                     .cluster_id = may_send_id_ ? cluster_id_ : "",
                                                     .member_shards = member_shards_[node],
                                                     .is_map_unconfirmed = cluster_id_.empty()});

@@ -25,8 +25,9 @@ class PeerConnections {
   // Maintains ClusterView::unmapped_node_logs for those of `log_nodes` that `map` lacks.
   void probe_unmapped_nodes(const ClusterMap& map, const std::vector<log::NodeAddress>& log_nodes);
 
-  // Makes this process, and each log node that it polls, refuse peers that lack `version`.
-  void require_version(ClusterVersion version);
+  // Makes this process refuse peers that lack `version`, and each log node that it polls those that
+  // lack `log_node_version`.
+  void require_version(ClusterVersion version, ClusterVersion log_node_version);
   // Supplies the fields of LogNodeStatusRequest. `map` is null while no map is confirmed.
   // A log node with another ID exits, so `may_send_id` needs evidence that the cluster is current.
   void set_confirmed_map(const ClusterMap* map, bool may_send_id);
@@ -88,6 +89,7 @@ class PeerConnections {
   // This has the process ID and the sequence number of each node's latest broadcast.
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> latest_broadcasts_;
   ClusterVersion required_version_ = ClusterVersion::k1;
+  ClusterVersion log_node_version_ = ClusterVersion::k1;
   std::string cluster_id_;
   bool may_send_id_ = false;
   std::map<std::string, std::vector<ShardId>> member_shards_;  // The key is the log node.

@@ -39,6 +39,18 @@ Status begin_finalization(MapEditor& editor, const ClusterView& view) {
   return {};
 }
 
+ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView& view) {
+  const ClusterVersion version = map.get_required_version();
+  bool have_cluster_id = true;
+  for (const auto& [name, record] : map.nodes) {
+    if (record.role != config::NodeRole::kLog) continue;
+    const NodeView& node = view.get_node(name);
+    if (node.stored_version >= version) return version;
+    have_cluster_id &= node.has_cluster_id;
+  }
+  return have_cluster_id ? version : map.get_version();
+}
+
 void plan_finalization(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
   // A forced recovery of the system shard can lose the requirement that the log nodes have stored.

@@ -14,6 +14,10 @@ void set_initial_version(MapEditor& editor, const ClusterView& view);
 // Takes the first step, unless a node is unreachable or a process runs an older release.
 Status begin_finalization(MapEditor& editor, const ClusterView& view);
 
+// Returns the version that the log nodes are to store. It trails the requirement until each has
+// stored the cluster's ID, because version 3 makes them refuse a directory without one.
+ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView& view);
+
 // Takes the second step when it is due.
 void plan_finalization(MapEditor& editor, const ClusterView& view);
 

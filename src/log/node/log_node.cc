@@ -325,7 +325,7 @@ class LogNode final : private ProtocolHandler {
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
     status.stored_bytes = count_stored_bytes(statistics.is_disk_full);
-    status.cluster_id = storage_->get_cluster_id();
+    status.cluster_id = storage_->get_durable_cluster_id();
     status.release = KEELKV_VERSION;
     status.stored_version = storage_->get_cluster_version();
     status.outdated_peers = context_.versions->list_outdated_peers(MonotonicClock::now());

@@ -45,7 +45,7 @@ struct LogNodeStatus {
   ClusterVersion supported_version = kNewestClusterVersion;
   ClusterVersion stored_version = ClusterVersion::k1;  // This is the durable `required_version`.
   std::set<std::string> outdated_peers;                // See io::PeerVersions.
-  std::string cluster_id;                              // See LogStorage::get_cluster_id().
+  std::string cluster_id;                              // This is the durable cluster ID.
 };
 
 }  // namespace keelkv::log

@@ -55,6 +55,9 @@ class DiskStorage final : public LogStorage {
   // Has the next checkpoint store `cluster_id`. Once the directory has a log, its ID is final: the
   // call fails for another ID, and ignores an empty one.
   Status bind_to_cluster(const std::string& cluster_id);
+  const std::string& get_durable_cluster_id() const {
+    return writeback_.get_checkpointed_cluster_id();
+  }
   bool predates_cluster_ids() const override { return state_->predates_cluster_ids(); }
   bool is_cluster_id_required() const override {
     return get_cluster_version() >= ClusterVersion::k3;

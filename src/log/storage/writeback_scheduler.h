@@ -31,6 +31,7 @@ class WritebackScheduler {
 
   void request_checkpoint() { requested_sequence_ = journal_.get_last_sequence(); }
   bool is_checkpoint_requested() const { return checkpointed_sequence_ < requested_sequence_; }
+  const std::string& get_checkpointed_cluster_id() const { return checkpointed_cluster_id_; }
   ClusterVersion get_checkpointed_version() const { return checkpointed_version_; }
 
   SpaceLevel get_space_level() const { return space_level_; }
