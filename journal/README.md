@@ -194,6 +194,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [drifted-member.md](drifted-member.md): A member whose clock had drifted blocked an election.
 - [early-finalization.md](early-finalization.md): An early finalization made all log nodes refuse their own directories.
 - [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.
+- [early-revocation-acknowledgement.md](early-revocation-acknowledgement.md): A clock jump acknowledged a revocation early.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
@@ -223,7 +224,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [frozen-snapshot-upload.md](frozen-snapshot-upload.md): A frozen upload kept the next snapshot from fitting.
 - [full-member-forgot-commit.md](full-member-forgot-commit.md): A member on a full disk dropped reported commits.
 - [glide-default-timeout.md](glide-default-timeout.md): GLIDE's default timeout expires in some failovers (open).
-- [glide-subscriber-on-former-gateway.md](glide-subscriber-on-former-gateway.md): GLIDE's subscriptions pause after a gateway's restart (open).
+- [glide-subscriber-on-former-gateway.md](glide-subscriber-on-former-gateway.md): GLIDE's subscriptions paused after a gateway's restart.
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
@@ -277,6 +278,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [redis-py-pipeline-resends.md](redis-py-pipeline-resends.md): The documented at-most-once settings did not cover redis-py's pipelines.
 - [refilled-shard-keeps-old-code.md](refilled-shard-keeps-old-code.md): A refilled shard ran a deleted function.
 - [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
+- [refused-client-hides-slow-fan-out.md](refused-client-hides-slow-fan-out.md): One client's refusal hid another's missed slot moves.
 - [rejecting-partition.md](rejecting-partition.md): A partition that rejects connections counted as an observation.
 - [reload-during-start.md](reload-during-start.md): Bug: SIGHUP ended a starting node.
 - [reload-of-foreign-client-certificate.md](reload-of-foreign-client-certificate.md): Bug: a reload accepted another host's certificate for clients.
@@ -296,7 +298,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-into-unfinalized-cluster.md](restore-into-unfinalized-cluster.md): A restore into an unfinalized cluster failed after writing keys.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
 - [resumed-memory-image.md](resumed-memory-image.md): A log process resumed from an old memory image, and voted.
-- [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly serves a deleted user (open).
+- [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly served a deleted user.
 - [resumed-site.md](resumed-site.md): A whole site resumed from memory images, and elected its old log.
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
 - [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.

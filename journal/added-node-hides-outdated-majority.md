@@ -22,3 +22,6 @@ The cluster cannot tell those from running ones, and the running ones see the sa
 `has_outdated_majority` takes a removal as proof that the process has stopped, although the `add-node` that replaces it asks for no such statement.
 The earlier set could stay, and changes get `UNCERTAIN`, until the operator confirms that those nodes have stopped, as `force-recover` requires consent.
 Only a false confirmation would then leave the user valid. That costs one more step after the loss of most data nodes, and has not been tried.
+
+**Decision.** That confirmation was not built. The removed nodes would accept the user with or without it, because no message reaches them. It would only repeat the manual's instruction to stop a removed node,
+and the replacement of two lost nodes by the procedure of 0.3.0 would leave every later change of users `UNCERTAIN`.

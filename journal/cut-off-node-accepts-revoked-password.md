@@ -23,3 +23,6 @@ The harmful case is closed: the node [refuses a forced recovery](replaced-passwo
 It could apply only while the users are unconfirmed. The argument also justifies only `status` and `force-recover`, not all of `INFO` and `CLUSTER`.
 The harmful case is closed only while a data node with newer users is reachable. Otherwise the revoked password still authorizes a forced recovery of the system shard,
 which the known issue does not say. That follows from the documented rule, and was not reproduced.
+
+**Decision.** The manual of 0.3.0 promises `status`, `INFO`, `CLUSTER` and the forced recovery with only a password on such a node, so the third option breaks procedures that follow it.
+The only other remedy is to acknowledge no revocation while a data node is unreachable, which that manual also rules out, and which would not stop the node from accepting the password.

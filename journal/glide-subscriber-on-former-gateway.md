@@ -1,4 +1,4 @@
-# GLIDE's subscriptions pause after a gateway's restart (open)
+# GLIDE's subscriptions paused after a gateway's restart
 
 Found by an independent model tester of stock clients.
 
@@ -16,9 +16,15 @@ At its next topology check, GLIDE 2.6.2 drops the connection, and then tries to 
 
 Closing the subscribers' connections with `CLIENT KILL TYPE pubsub` left the same gap.
 
-The former gateway could send an unsolicited `sunsubscribe` while it is still listed. That has not been built: a client that does not
-subscribe again by itself keeps receiving messages today, and would then lose its subscription for good.
+## Fix
+
+A former gateway ends all subscriptions of a connection that has named its library as GLIDE, with unsolicited confirmations, and answers its new ones with `MOVED`.
+GLIDE then fetches the topology and subscribes on the new gateway. Other clients keep their subscriptions, because some would never renew them.
+
+## Cost
+
+One gap when the gateway changes, of 3.1 s with nine channels. GLIDE compares its subscriptions every 3 s.
 
 ## Tests
 
-`clients/glide_subscriber_stays_on_former_gateway` is an expected failure.
+`clients/glide_subscriber_stays_on_former_gateway`.

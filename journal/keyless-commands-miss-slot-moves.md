@@ -49,4 +49,4 @@ clients send `SCRIPT LOAD` by themselves and a repeated `FUNCTION LOAD` fails on
 
 An independent model reviewer could not refute the argument about new connections. The outdated client and a current one send the same request to the same address,
 so any reply that protects the first also reaches the second. Requiring a topology request on each connection would be safe, but refuses stock clients, which fetch it on one.
-The argument assumes that addresses stay stable and that a plain `DBSIZE` must work. It does not cover the [slow client](refusal-for-each-shard.md#what-remains) on an older connection, which the first fix refused.
+The argument assumes that addresses stay stable and that a plain `DBSIZE` must work. It does not cover the [slow client](refused-client-hides-slow-fan-out.md) on an older connection, which is refused.

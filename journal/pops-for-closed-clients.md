@@ -21,3 +21,4 @@ A push that executes before the close has reached the primary still goes to that
 
 A third tester showed a cost of that correction: `AUTH`, `RPUSH`, `BLPOP`, `SET` and a half-close, as from `nc -N`, end at the `BLPOP`, because `AUTH` waits for its confirmation round.
 Exempting that wait was rejected. It can last seconds behind a partition, and the pop of a client that has given up would then lose its element.
+A close and a half-close both arrive as one FIN, so the server cannot tell them apart when it reads them. `clients/half_close_drops_pop_with_ready_element` is an expected failure.

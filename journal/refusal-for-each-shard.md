@@ -35,8 +35,7 @@ it asks all nodes of the first shard about that command and the client's host. I
 Each shard still refuses once during a resharding, below cluster version 3, while a node of the first shard is unreachable, and while another connection of the host
 last sent that command before the moves. That connection cannot be told from a slow client's.
 
-A slow client that spans the moves gets no error if another client of its host has, within 5 s, repeated the same command after a refusal, and no record shows the slow one.
-That needs a restart or move of the first shard's copy meanwhile, or a slow client that began with another shard and whose connection to the first is new or has fetched the topology.
+Records on the first shard alone missed some slow clients, which a [later fix](refused-client-hides-slow-fan-out.md) covers.
 
 ## Cost
 

@@ -1,18 +1,23 @@
-# A resumed node briefly serves a deleted user (open)
+# A resumed node briefly served a deleted user
 
 Found by an independent model tester of documented caveats.
 
 **Symptom.** A data node was suspended with its clocks stopped, and a user was deleted meanwhile. Requests of that user that had queued on existing
-connections then ran: a replica read returned data from before the deletion, and `PUBLISH` was delivered. Nothing was written.
+connections then ran: a replica read returned data from before the deletion, and `PUBLISH` was delivered. A blocked `XREAD` on the replica even returned an entry from after the deletion. Nothing was written.
 
 **Cause.** The lease on the users is checked against the node's own clock. The node learns of the missed time from a log node's first answer, one round trip after it resumes.
 
-**State.** The script passes whenever that answer comes before the requests, which made it look fixed. No local check can tell such a suspension from no suspension.
-A fix must confirm each replica read and `PUBLISH` against another machine's clock, as reads on the primary are. That costs a round trip for each,
-and ends replica reads on a node that reaches no log node. It has not been built.
+**Fix.** No local check can tell such a suspension from none. So replica reads, blocked ones too, `PUBLISH` and administrative commands wait for a clock sample that was requested after they arrived,
+as reads of keys with deadlines already did. If the shard's time has gained over 1 s on the local clock (`SuspensionDetector`), they also wait for a confirmation of the users.
 
-**Test.** `tests/regression/documented/resumed_node_serves_deleted_user.py`, an expected failure that depends on a race.
+**Failed attempts.**
 
-**Review.** An independent model reviewer could not refute that no local check suffices: the queued requests can arrive before any message that shows the missed time.
-But the entry names a fix, so this is an open bug with an untried fix. Its cost can be lower than stated: one confirmation covers all requests that were read before it was sent,
-and a log node on another machine of the same site can give it, also while that site is cut off.
+| Attempt | Result |
+|---|---|
+| Refuse requests until that confirmation succeeds | A step of two wall clocks looks like a suspension, so an isolated replica stopped serving early, and `test_isolated_replica_gives_no_answer_about_a_passed_deadline` failed. The wait now ends after 2 s, in which the node compares elapsed-time clocks. |
+| Stamp each message between nodes with the sender's map position | It was removed, because seven runs with nine data nodes showed no leak without it, three of them with continuous publishing. Peers close their links to a silent node, and a log node answered before a new link carried a message. Nothing enforces that order. |
+
+**Cost.** One round trip to a log node for each batch of these requests, unless `log.read_mode` is `"lease"`. When a node is cut off, they stall once for up to 1 s.
+A node that reaches no log node then serves for 10 s by its own clock, as documented.
+
+**Test.** `tests/regression/documented/resumed_node_serves_deleted_user.py`. It used to pass at times, probably because the deletion reached the paused node's socket before the connection timed out. It now deletes the user later.

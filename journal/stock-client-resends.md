@@ -23,3 +23,15 @@ Tokens, and the [documented settings](../docs/developers/clients.md#settings-for
 An independent model reviewer could not refute the first argument. A rule that matches requests by their bytes, address or timing drops a new `INCR`. Refusing every write that resembles a possibly unanswered one avoids the drop, but fails new writes, and no time limit covers a late resend.
 
 The second argument is **refuted**. redis-py names itself with `CLIENT SETINFO`, so the other clients can keep `CLUSTERDOWN`, and its asyncio pipeline retries `TRYAGAIN` and `MOVED` for that command alone. With the client's parser changed to read `CLUSTERDOWN` as `TRYAGAIN`, the script's counter was 1 in 3 of 3 runs, and 2 without the change. No server fix was built. The client pauses for only about 0.4 s in all and reloads no topology, so a server would also have to hold or redirect the request. ioredis was not tried.
+
+## Why `TRYAGAIN` was not adopted
+
+The guarantees say that no client gets `TRYAGAIN`, and that a request without a primary gets `CLUSTERDOWN`. The source of redis-py 7.4 shows that the change could not be narrow:
+
+- The synchronous and the asyncio client send the same library name, and a pipeline with one command for each shard looks like single commands.
+- The pipeline repeats a `TRYAGAIN` or `MOVED` command alone. If that ends with `CLUSTERDOWN`, it resends the others after all.
+
+So no redis-py program could ever get `CLUSTERDOWN`. It would get `ClusterError("TTL exhausted.")`, which does not say that nothing was executed, and its handler for `ClusterDownError` would no longer run.
+`LOADING` counts as a connection error, and causes the same resend. With the documented errors, the resend arrives on a new connection, and the first argument applies.
+
+ioredis resends a pipeline only if all its errors are equal, so never after `UNCERTAIN`. It resends a successful transaction after `MOVED`, which a server cannot avoid sending.

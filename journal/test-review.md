@@ -172,7 +172,7 @@ The first four rows are a second reading of earlier edits.
 | Edit | Was the old test wrong? | Verdict | Reason or action |
 |---|---|---|---|
 | `MoveWithinANodeCountsTheSecondCopyOfItsSlots` expects moves of 1 and 10 slots | Outdated | As strict | Both sizes are exact, and the check of the blocked move is unchanged. |
-| The control simulation requires a revocation from its reply on | Too lenient | Stricter | The former bound remains after a clock fault of the serving node, which is [an open bug](resumed-node-serves-deleted-user.md), or of the replying node. The known issues do not list the second case. |
+| The control simulation requires a revocation from its reply on | Too lenient | Stricter | The former bound remains after a clock fault of the serving node, which was then [an open bug](resumed-node-serves-deleted-user.md), or of the replying node. The known issues do not list the second case. |
 | A third of the simulator's seeds start with each cluster version | It never ran version 2 | Stricter before the finalization | Fewer seeds start with the newest version. Runs with gateways or early replies skip version 1, and no simulated node runs an earlier release's code. |
 | node-redis gets `reconnectStrategy: false` | No: it met [a hang of the client](node-redis-discovery-hangs.md) | As strict on counts, weaker on reconnection | The manual changed with it. The runs with documented settings no longer use the client's own reconnection. Those with defaults do, and a strict expected failure shows the hang. |
 | The concurrent `COPY`s run with 26,000 fields again, and with 28,000 | Yes: it required an `OOM` where all three can fit | Stricter | The larger case is unchanged. The smaller one accepts three successes, and keeps the checks of other writes and of peak memory. The server's longer reservation timeouts stay. |

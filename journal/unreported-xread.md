@@ -20,3 +20,4 @@ A request that arrives after the gateway has asked for the fence is left to the 
 **Tests.** `clients/unreported_xread_skips_entries`.
 
 **Cost.** A lookup on the gateway for each `$`. On a stream that changes during a failover, such a read now gets an error. A client that retries it with `$` starts from the end again.
+`clients/unreported_xread_is_refused` is an expected failure: without a primary, nothing orders the request and an entry that another site adds meanwhile.

@@ -268,21 +268,26 @@ void ControlNode::confirm_fan_out(const FanOutQuery& query,
                                   const std::function<void(bool)>& callback) {
   if (topology_->cluster_version < ClusterVersion::k3 || topology_->shards.empty())
     return callback(false);
-  const std::vector<CopyAddress> copies = topology_->shards.front().copies;
-  if (!std::ranges::all_of(copies, &CopyAddress::is_reachable)) return callback(false);
+  NodeNames nodes;
+  for (const ShardRoute& route : topology_->shards) {
+    for (const CopyAddress& copy : route.copies) {
+      if (!copy.is_reachable) return callback(false);
+      nodes.insert(copy.node_name);
+    }
+  }
   struct Answers {
     std::size_t pending_count = 0;
     std::uint64_t fan_out_count = 0;
     bool has_error = false;
   };
-  const auto answers = std::make_shared<Answers>(copies.size());
+  const auto answers = std::make_shared<Answers>(nodes.size());
   const auto record_answer = [answers, callback](const Result<RequestResult>& result) {
     answers->has_error |= !result;
     if (result) answers->fan_out_count += result->change_count;
     if (--answers->pending_count == 0) callback(!answers->has_error && answers->fan_out_count > 0);
   };
-  for (const CopyAddress& copy : copies) {
-    send_request(copy.node_name, query, kFanOutQueryTimeout, record_answer);
+  for (const std::string& node : nodes) {
+    send_request(node, query, kFanOutQueryTimeout, record_answer);
   }
 }
 

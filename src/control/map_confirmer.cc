@@ -37,6 +37,20 @@ void MapConfirmer::confirm_map(Duration timeout, std::function<void(bool)> callb
                      });
 }
 
+std::map<std::string, MonotonicTime> MapConfirmer::get_remote_times(
+    MonotonicTime min_time, std::string_view local_node) const {
+  const NodeRecord* const self = system_log_.get_map().find_node(local_node);
+  std::map<std::string, MonotonicTime> times;
+  for (const auto& [name, sample] : clock_samples_) {
+    const NodeRecord* const node = system_log_.get_map().find_node(name);
+    if (sample.request_time >= min_time && node != nullptr && self != nullptr &&
+        node->site != self->site) {
+      times[name] = sample.node_time;
+    }
+  }
+  return times;
+}
+
 std::optional<log::Position> MapConfirmer::find_reportable_position() const {
   if (!last_log_end_ && !reach_injection_point("bug_count_restarted_data_node")) {
     return std::nullopt;

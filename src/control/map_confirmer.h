@@ -25,6 +25,11 @@ class MapConfirmer {
   // false after `timeout`, or at the next failure if rounds have already failed for that long.
   void confirm_map(Duration timeout, std::function<void(bool is_confirmed)> callback);
 
+  // Returns the clock of each log node in another site that has answered a round that started at
+  // `min_time` or later.
+  std::map<std::string, MonotonicTime> get_remote_times(MonotonicTime min_time,
+                                                        std::string_view local_node) const;
+
   // Answers another node's MapPositionQuery. A process that has never reached a quorum of the log
   // may have forgotten a change that its predecessor applied, and has no answer.
   std::optional<log::Position> find_reportable_position() const;

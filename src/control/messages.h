@@ -89,6 +89,7 @@ struct FanOutQuery {
   std::string client_host;
   std::string command;
   std::uint64_t move_id = 0;
+  std::uint64_t connection_age_ms = 0;
 };
 
 using PeerRequest = std::variant<PublishMap, MapPositionQuery, ControllerRequest, FanOutQuery>;

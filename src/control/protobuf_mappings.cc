@@ -41,7 +41,8 @@ KEELKV_MAP_STRUCT(control::Requester, Requester, user_name, user_id, command);
 KEELKV_MAP_STRUCT(control::ControllerRequest, ControllerRequest, requester, change);
 KEELKV_MAP_STRUCT(control::PublishMap, PublishMap, min_lsn);
 KEELKV_MAP_STRUCT(control::MapPositionQuery, MapPositionQuery);
-KEELKV_MAP_STRUCT(control::FanOutQuery, FanOutQuery, client_host, command, move_id);
+KEELKV_MAP_STRUCT(control::FanOutQuery, FanOutQuery, client_host, command, move_id,
+                  connection_age_ms);
 KEELKV_MAP_VARIANT(control::PeerRequest, PeerRequest, publish_map, map_position_query,
                    controller_request, fan_out_query);
 KEELKV_MAP_STRUCT(control::RequestResult, RequestResult, epoch, lsn, change_count);

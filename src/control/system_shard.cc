@@ -132,6 +132,47 @@ void SystemShard::wait_until_published(Lsn lsn, RequestCallback callback) {
       });
 }
 
+// Measures the time since a commit, on the local clock and on those of other sites' log nodes.
+struct SystemShard::LeaseTimer {
+  MonotonicTime start_time;
+  std::map<std::string, MonotonicTime> remote_start_times;
+};
+
+Duration SystemShard::measure_remote_duration(LeaseTimer& timer) const {
+  Duration duration{};
+  for (const auto& [node, time] :
+       confirmer_.get_remote_times(timer.start_time, options_.node_name)) {
+    const MonotonicTime start_time = timer.remote_start_times.try_emplace(node, time).first->second;
+    duration = std::max(duration, time - start_time);
+  }
+  return duration;
+}
+
+// Clock rates may differ by 10%. One clock may also jump, so a second machine must agree.
+void SystemShard::wait_for_lease_end(const std::shared_ptr<LeaseTimer>& timer,
+                                     const RequestResult& result, const RequestCallback& callback) {
+  const Duration lease_duration = options_.user_lease_duration;
+  const auto has_lease_ended = [=, this] {
+    return measure_remote_duration(*timer) >= lease_duration * 10 / 9;
+  };
+  const auto send_reply = [=](bool has_ended) {
+    if (has_ended) return callback(result);
+    callback(make_error(ErrorCode::kTimeout,
+                        "the change is committed, but no log node of another site confirms that "
+                        "the leases of unreachable data nodes have ended"));
+  };
+  const auto wait_for_remote_clock = [=, this](bool) {
+    confirmer_.confirm_map({}, [](bool) {});
+    waiter_.wait_until(has_lease_ended, host_.get_time() + lease_duration * 3 / 2, send_reply);
+  };
+  const auto record_start_times = [=, this] {
+    measure_remote_duration(*timer);
+    return false;
+  };
+  waiter_.wait_until(record_start_times, timer->start_time + lease_duration * 9 / 8,
+                     wait_for_remote_clock);
+}
+
 void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_users,
                                       const RequestCallback& callback) {
   const NodeNames nodes = list_data_nodes(log_.get_map());
@@ -139,8 +180,12 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
     return callback(
         make_error(ErrorCode::kTimeout, "the change is committed, but has not reached this node"));
   }
-  // A node that lacks the change has not renewed its lease since. Clock rates may differ by 10%.
-  const MonotonicTime lease_end = host_.get_time() + options_.user_lease_duration * 9 / 8;
+  // A node that lacks the change has not renewed its lease since.
+  const auto timer = std::make_shared<LeaseTimer>(host_.get_time());
+  if (changes_users) {
+    confirmer_.confirm_map(kPropagationTimeout,
+                           [=, this](bool) { measure_remote_duration(*timer); });
+  }
   const auto pending_count = std::make_shared<std::size_t>(nodes.size());
   const auto missing_nodes = std::make_shared<NodeNames>(nodes);
   for (const std::string& node : nodes) {
@@ -154,7 +199,7 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
             reach_injection_point("bug_acknowledge_edit_within_user_lease")) {
           return callback(result);
         }
-        return waiter_.wait_until([] { return false; }, lease_end, [=](bool) { callback(result); });
+        return wait_for_lease_end(timer, result, callback);
       }
       callback(
           make_error(ErrorCode::kTimeout,

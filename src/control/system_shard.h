@@ -57,6 +57,8 @@ class SystemShard {
   MonotonicTime poll();
 
  private:
+  struct LeaseTimer;
+
   void handle_log_change();
   void send_to_controller(const ControllerRequest& request, MonotonicTime deadline,
                           const RequestCallback& callback);
@@ -64,6 +66,10 @@ class SystemShard {
   void wait_until_published(Lsn lsn, RequestCallback callback);
   void wait_for_data_nodes(const RequestResult& result, bool changes_users,
                            const RequestCallback& callback);
+  // Also records the first reading of each clock in `timer`.
+  Duration measure_remote_duration(LeaseTimer& timer) const;
+  void wait_for_lease_end(const std::shared_ptr<LeaseTimer>& timer, const RequestResult& result,
+                          const RequestCallback& callback);
 
   const Options options_;
   const Dependencies dependencies_;

@@ -26,6 +26,7 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .site = node.self.site,
           .reads_committed_version = node.configuration.server.read_committed_version,
           .offers_early_replies = node.configuration.server.early_replies,
+          .detects_suspensions = node.configuration.log.read_mode != ReadMode::kLease,
           .offload_thread = &offload_thread,
           .memory_budget = &node.memory_budget,
           .fan_outs = &node.fan_outs};
@@ -58,12 +59,6 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
                  std::bind_front(&ClientPort::accept_connection, this)),
       deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
       deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
-      delay_timer_(worker.get_loop(),
-                   [this] {
-                     for (const std::uint64_t id : std::exchange(delayed_client_ids_, {})) {
-                       if (ClientExecutor* client = find_client(id)) client->handle_delay_end();
-                     }
-                   }),
       period_start_(MonotonicClock::now()) {}
 
 ClientPort::~ClientPort() {
@@ -123,6 +118,10 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
     has_had_copy_ = true;
     copy_ = std::make_unique<ShardCopy>(*this, *assignment);
     set_shard(&copy_->get_shard());
+    // A shard without slots is new, and has had no clients.
+    const control::ShardRoute* const route = get_topology().find_shard(assignment->shard_id);
+    if (route != nullptr && !route->slots.empty())
+      get_node().fan_outs.record_copy_start(MonotonicClock::now());
   }
   const control::ShardRoute* route = get_router().find_route(std::nullopt);
   const control::CopyAddress* own_address =
@@ -131,6 +130,27 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   update_listeners();
   get_router().update_gateways();
   get_gateway().wake_blocked_clients();
+  end_redirected_subscriptions();
+}
+
+// Once this port has left its topology, GLIDE would try for about 4 s to end each subscription here
+// before it subscribes again. Some other clients would never renew a subscription that was ended.
+bool ClientPort::redirects_subscriptions(const Session& session) {
+  return !get_router().is_gateway(session.get_view()) &&
+         session.get_info().library_name.starts_with("Glide");
+}
+
+void ClientPort::end_redirected_subscriptions() {
+  using enum SubscriptionKind;
+  if (get_subscriptions().is_empty()) return;
+  for (const auto& [id, session] : sessions_) {
+    if (!session->has_subscriptions() || !redirects_subscriptions(*session)) continue;
+    for (const SubscriptionKind kind : {kShardChannel, kChannel, kPattern}) {
+      while (!session->get_subscriptions(kind).empty())
+        unsubscribe(*session, kind, *session->get_subscriptions(kind).begin());
+    }
+    session->wake();
+  }
 }
 
 void ClientPort::apply_state(const SharedState& previous) {
@@ -162,17 +182,11 @@ void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
       });
 }
 
-bool ClientPort::try_delay_client(std::uint64_t client_id) {
-  constexpr Duration kRedirectionDelay = 400ms;
-  delayed_client_ids_.push_back(client_id);
-  if (!delay_timer_.is_running()) delay_timer_.start_after(kRedirectionDelay);
-  return true;
-}
-
 void ClientPort::confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
                                  shard::MoveId move_id) {
+  const Duration age = MonotonicClock::now() - find_client(client_id)->get_info().created_at;
   get_node().control_plane->confirm_fan_out(
-      {key.client_host, key.command, move_id},
+      {key.client_host, key.command, move_id, static_cast<std::uint64_t>(age / 1ms)},
       [post = worker_.make_session_poster(index_, client_id), move_id](bool is_confirmed) {
         post([=](Session& session) { session.handle_fan_out_confirmation(move_id, is_confirmed); });
       });
@@ -214,7 +228,10 @@ void ClientPort::apply_settings() {
 }
 
 void ClientPort::tick(MonotonicTime now) {
-  if (copy_) copy_->tick(now);
+  if (copy_) {
+    copy_->tick(now);
+    update_suspension_detector();
+  }
   get_gateway().set_overloaded(worker_.get_scheduler().is_overloaded());
   // The LoadShedder sees a waiting request only when it is woken.
   get_gateway().wake_room_waiters();

@@ -70,6 +70,8 @@ class ClientPort final : public PortExecutor {
   void subscribe(Session& session, SubscriptionKind kind, std::string_view name);
   void unsubscribe(Session& session, SubscriptionKind kind, std::string_view name);
   void unsubscribe_all(Session& session);
+  // Returns whether `session` must subscribe on its site's present gateway instead.
+  bool redirects_subscriptions(const Session& session);
   // Without the lease on the users, it drops the message, and the subscribers are closed soon.
   void deliver_message(const Message& message);
 
@@ -95,7 +97,6 @@ class ClientPort final : public PortExecutor {
   Link* find_link(const std::string& node_name) override;
   std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
   void confirm_users(std::uint64_t client_id, Duration timeout) override;
-  bool try_delay_client(std::uint64_t client_id) override;
   void confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
                        shard::MoveId move_id) override;
 
@@ -111,6 +112,7 @@ class ClientPort final : public PortExecutor {
   void free_idle_buffers(MonotonicTime now);
   void close_subscribers() const;
   void unsubscribe_from_moved_channels();
+  void end_redirected_subscriptions();
 
   Worker& worker_;
   const std::uint16_t index_;
@@ -123,8 +125,6 @@ class ClientPort final : public PortExecutor {
   ViewUsage view_usage_;
   io::IterationHook deferred_work_hook_;
   io::Timer deferred_work_timer_;
-  io::Timer delay_timer_;
-  std::vector<std::uint64_t> delayed_client_ids_;
   std::vector<std::uint64_t> aborted_session_ids_;
   MonotonicTime period_start_;
   std::uint64_t period_start_command_count_ = 0;

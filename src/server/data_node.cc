@@ -197,6 +197,9 @@ class DataNode final : public control::DataNodeHost {
   const control::SharedStatePolicy& get_shared_state_policy() const override { return editor_; }
 
   std::optional<std::size_t> count_informed_fan_outs(const control::FanOutQuery& query) override {
+    const std::chrono::milliseconds connection_age(query.connection_age_ms);
+    if (!node_.fan_outs.is_complete_since(MonotonicClock::now() - connection_age))
+      return std::nullopt;
     return node_.fan_outs.count_informed_fan_outs({query.client_host, query.command}, query.move_id,
                                                   MonotonicClock::now());
   }

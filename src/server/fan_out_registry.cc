@@ -19,6 +19,22 @@ void FanOutRegistry::record_fan_out(const FanOutKey& key, std::uint64_t connecti
   }
 }
 
+void FanOutRegistry::record_other_shard_command(const FanOutKey& key, std::uint64_t connection_id,
+                                                std::uint64_t finished_move_limit) {
+  const std::scoped_lock lock(mutex_);
+  fan_outs_[key].by_connection[connection_id] = {.finished_move_limit = finished_move_limit};
+}
+
+void FanOutRegistry::record_copy_start(MonotonicTime now) {
+  const std::scoped_lock lock(mutex_);
+  last_copy_start_time_ = now;
+}
+
+bool FanOutRegistry::is_complete_since(MonotonicTime time) {
+  const std::scoped_lock lock(mutex_);
+  return last_copy_start_time_ < time;
+}
+
 void FanOutRegistry::close_connection(const FanOutKey& key, std::uint64_t connection_id,
                                       MonotonicTime now) {
   const std::scoped_lock lock(mutex_);

@@ -1,6 +1,6 @@
 // A fan-out is one command, such as DBSIZE or FLUSHALL, that a client sends to every shard. This
-// records those that have passed the cluster's first shard on this node, so that the other shards
-// can tell whether a fan-out began after their last slot move. It is thread-safe.
+// records those that have passed a copy on this node, so that another shard can tell whether every
+// fan-out of a host began after its last slot move. It is thread-safe.
 // journal/refusal-for-each-shard.md has the alternatives.
 #pragma once
 
@@ -26,12 +26,20 @@ class FanOutRegistry {
   // A client may continue a fan-out for this long after it has closed its first connection.
   static constexpr Duration kClosedConnectionRetention = std::chrono::minutes(10);
 
+  // Records a command on the cluster's first shard, which replaces the connection's previous one.
   // The moves with ids below `finished_move_limit` have ended, and the client was told of those
-  // below `known_move_limit`. This replaces the connection's previous fan-out with `key`.
+  // below `known_move_limit`.
   void record_fan_out(const FanOutKey& key, std::uint64_t connection_id,
                       std::uint64_t finished_move_limit, std::uint64_t known_move_limit,
                       MonotonicTime now);
+  // Does the same for any other shard. Such a command never counts as informed.
+  void record_other_shard_command(const FanOutKey& key, std::uint64_t connection_id,
+                                  std::uint64_t finished_move_limit);
   void close_connection(const FanOutKey& key, std::uint64_t connection_id, MonotonicTime now);
+
+  // The copy may replace one whose records are lost, in an earlier process or on another node.
+  void record_copy_start(MonotonicTime now);
+  bool is_complete_since(MonotonicTime time);
 
   // Returns the number of clients that have just begun their first fan-out since they were told of
   // `move_id`, or nothing if a fan-out may have begun before that move. After a result of 0, the
@@ -54,6 +62,7 @@ class FanOutRegistry {
 
   std::mutex mutex_;
   std::map<FanOutKey, FanOuts> fan_outs_;
+  MonotonicTime last_copy_start_time_ = MonotonicTime::min();
   MonotonicTime next_cleanup_time_ = MonotonicTime::min();
 };
 

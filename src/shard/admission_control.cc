@@ -80,6 +80,13 @@ Admission AdmissionControl::wait_for_time(ReplyGate& gate, store::WaitReason rea
   return Admission::kWait;
 }
 
+void AdmissionControl::wait_for_clock_sample(ReplyGate& gate) {
+  if (!gate.time_wait_.has_arrival_time()) context_.session->request_clock_samples();
+  gate.time_wait_.record_arrival_time(context_.now);
+  is_waiting_for_clock_sample_ = true;
+  context_.tracker->wait_for_state_change(gate.admission_waiter_);
+}
+
 // A lock lasts as long as its write, so the wait times out only while no primary can end that.
 Admission AdmissionControl::wait_for_lock(ReplyGate& gate) {
   reach_injection_point("shard_lock_awaited");

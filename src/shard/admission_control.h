@@ -57,6 +57,10 @@ class AdmissionControl {
     return admit_slow_path(gate, request);
   }
 
+  // Wakes the owner of `gate` at the next clock sample or tick. The first call for a request asks
+  // the log's members for samples.
+  void wait_for_clock_sample(ReplyGate& gate);
+
   // Both make requests wait for a slot move, until the next call lifts the pause.
   void pause_writes(const SlotSet& slots);
   void pause_keyless_commands(bool is_paused);

@@ -31,6 +31,7 @@ class Shard final {
   Admission admit(ReplyGate& gate, const Request& request) {
     return admission_.admit(gate, request);
   }
+  void wait_for_clock_sample(ReplyGate& gate) { admission_.wait_for_clock_sample(gate); }
 
   // Runs `command(store::Transaction&)`, which appends its reply to the gate's buffer, and logs its
   // writes as one record. Precondition: admit() has just returned kExecute.
@@ -127,6 +128,9 @@ class Shard final {
   // Returns the level that limits writes. After each snapshot, kCritical counts as kLow until the
   // shard has logged an allowance, so that small deletions and deadlines proceed in portions.
   SpaceLevel get_log_space_level() const { return context_.get_log_space_level(); }
+  // These two return the results of the last refresh_time().
+  const log::ShardTime& get_time() const { return context_.time; }
+  MonotonicTime get_refresh_time() const { return context_.now; }
   bool is_local_clock_stopped() const { return context_.time.is_local_clock_stopped; }
 
   // --- Parts ---

@@ -26,6 +26,8 @@ class TimeWait {
 
   // Returns whether the arrival time of the next request has an upper bound.
   bool has_arrival_time() const { return arrival_time_.has_value(); }
+  std::optional<MonotonicTime> find_arrival_time() const { return arrival_time_; }
+  void record_arrival_time(MonotonicTime now) { arrival_time_ = arrival_time_.value_or(now); }
 
   // Call this before the first request that was received after the wait began. Earlier requests
   // share the samples that the wait has obtained.

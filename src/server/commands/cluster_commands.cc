@@ -26,8 +26,31 @@ Slot parse_slot(std::string_view argument) {
   return parse_integer_in_range(argument, 0, kSlotCount - 1, "ERR Invalid or out of range slot");
 }
 
+// A new shard is listed with one slot that it redirects. This returns that slot to its owner, and
+// lists the new shard with an empty range instead.
+std::vector<control::ShardRoute> restore_slot_owners(const TopologyView& view,
+                                                     const control::Topology& topology) {
+  std::vector<control::ShardRoute> shards(view.shards.begin(), view.shards.end());
+  for (control::ShardRoute& shard : shards) {
+    if (shard.slots.size() != 1 || shard.slots[0].first != shard.slots[0].last) continue;
+    const control::ShardRoute* const owner = topology.find_slot_owner(shard.slots[0].first);
+    if (owner == nullptr || owner->id == shard.id) continue;
+    const auto owner_entry = std::ranges::find(shards, owner->id, &control::ShardRoute::id);
+    if (owner_entry != shards.end())
+      owner_entry->slots.push_back(std::exchange(shard.slots[0], {1, 0}));
+  }
+  return shards;
+}
+
 void execute_slots(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  make_initialized_view(session).write_slots(reply);
+  TopologyView view = make_initialized_view(session);
+  // node-redis ignores the address in MOVED. Other clients may reject an empty range.
+  std::vector<control::ShardRoute> shards;
+  if (session.get_info().library_name.starts_with("node-redis")) {
+    shards = restore_slot_owners(view, session.get_port().get_topology());
+    view.shards = shards;
+  }
+  view.write_slots(reply);
 }
 
 void execute_shards(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {

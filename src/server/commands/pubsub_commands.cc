@@ -18,6 +18,8 @@ void check_patterns(Arguments patterns) {
 template <SubscriptionKind kKind>
 void execute_subscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
   if (kKind == kPattern) check_patterns(arguments.subspan(1));
+  if (session.get_port().redirects_subscriptions(session))
+    throw_error("{}", session.describe_redirection(get_key_slot(arguments[1])));
   for (const std::string_view name : arguments.subspan(1)) {
     session.get_port().subscribe(session, kKind, name);
   }

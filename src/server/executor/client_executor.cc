@@ -117,6 +117,29 @@ bool ClientExecutor::require_current_users(const CommandSpec& spec, Arguments ar
   return decision == Decision::kProceed;
 }
 
+bool ClientExecutor::require_valid_lease(const CommandSpec& spec) {
+  PortExecutor& port = get_port_executor();
+  if (forwarded_client_ != nullptr) return true;
+  const CommandQueue* const queue = spec.has_flag(kExecutesQueue) ? find_command_queue() : nullptr;
+  const std::uint32_t flags = queue ? queue->flags : spec.flags;
+  const bool is_replica_read =
+      port.get_role() == shard::Role::kReplica &&
+      (queue ? needs_keyspace(*queue) : spec.handler != nullptr) &&
+      (is_read_only() || !(queue ? queue->slot.has_value() : spec.has_keys()));
+  if ((flags & kNeedsConfirmation) != 0 ||
+      (!is_replica_read && (flags & (commands::kPublishes | commands::kAdmin)) == 0)) {
+    return true;
+  }
+  // The scheduler refreshes no time for a session that only forwards.
+  if (gateway_client_ && spec.handler == nullptr) port.refresh_shard_time();
+  const std::optional<MonotonicTime> min_time = await_min_lease_time();
+  if (!min_time) return false;
+  if (port.get_context().users.get_confirmed_time() >= *min_time) return true;
+  state_.enter_state(kAuthorizing);
+  port.confirm_users(get_id(), *min_time + SuspensionDetector::kVerificationTimeout - read_clock());
+  return false;
+}
+
 void ClientExecutor::handle_confirmation(bool is_confirmed) {
   get_authorization().record_confirmation(is_confirmed, read_clock());
   state_.enter_state(kWaiting);
@@ -213,10 +236,6 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     return reject_request(&spec, kCrossSlotError);
   }
   has_used_key_ |= slot.has_value();
-  if (slot && !get_port_executor().get_topology().growing_shards.empty() &&
-      try_delay_redirection(*slot)) [[unlikely]] {
-    return false;
-  }
   if (spec.has_flag(commands::kChannelKeys) && slot &&
       !get_router().serves_channels(*slot, get_view())) [[unlikely]] {
     return reject_request(&spec, describe_redirection(slot));
@@ -230,6 +249,10 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
   if (gateway_client_ && gateway_client_->try_forward(spec, arguments, slot, request_bytes)) {
+    return false;
+  }
+  if ((spec.handler == nullptr || get_port_executor().get_role() != shard::Role::kPrimary) &&
+      !require_valid_lease(spec)) {
     return false;
   }
   if (spec.handler != nullptr) [[likely]] {
@@ -269,31 +292,16 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
     known_move_limit_ = get_finished_move_limit(port.get_topology());
     return reject_request(&spec, kMissedMoveError);
   }
-  if (fan_outs != nullptr && is_first_shard && (spec.name != "scan" || arguments[1] == "0")) {
-    has_recorded_fan_out_ = true;
-    fan_outs->record_fan_out(make_fan_out_key(get_info(), spec.name), get_id(),
-                             get_finished_move_limit(port.get_topology()), known_move_limit_,
-                             get_last_request_time());
+  if (fan_outs == nullptr || (spec.name == "scan" && arguments[1] != "0")) return true;
+  has_recorded_fan_out_ = true;
+  const FanOutKey key = make_fan_out_key(get_info(), spec.name);
+  const shard::MoveId move_limit = get_finished_move_limit(port.get_topology());
+  if (is_first_shard) {
+    fan_outs->record_fan_out(key, get_id(), move_limit, known_move_limit_, get_last_request_time());
+  } else {
+    fan_outs->record_other_shard_command(key, get_id(), move_limit);
   }
   return true;
-}
-
-// node-redis ignores the address in MOVED. It fetches the topology, and so returns here until it
-// gives up after 16 attempts. The delays let those attempts outlast the shard's first move.
-bool ClientExecutor::try_delay_redirection(Slot slot) {
-  if (!get_info().library_name.starts_with("node-redis") || forwarded_client_ != nullptr ||
-      !get_router().is_listed_early(slot) || get_unconsumed_input().first < delayed_input_end_ ||
-      !get_port_executor().try_delay_client(get_id())) {
-    return false;
-  }
-  delayed_input_end_ = get_unconsumed_input().second;
-  state_.enter_state(kAuthorizing);
-  return true;
-}
-
-void ClientExecutor::handle_delay_end() {
-  state_.enter_state(kWaiting);
-  wake();
 }
 
 void ClientExecutor::mark_moves_as_reported(shard::MoveId last_move_id) {

@@ -37,9 +37,6 @@ class ClientExecutor : public RequestRunner {
   // `is_confirmed` means that the client began its command on the first shard after `move_id`.
   void handle_fan_out_confirmation(shard::MoveId move_id, bool is_confirmed);
 
-  // Ends the wait that PortExecutor::try_delay_client() started.
-  void handle_delay_end();
-
   // Makes the port's gateway send this client's data commands to the primary.
   void use_gateway();
   // Takes RESP bytes as if they had been read from a socket.
@@ -59,13 +56,15 @@ class ClientExecutor : public RequestRunner {
   // Returns whether the users are recent enough. Otherwise it has refused the request, or has
   // started their confirmation.
   bool require_current_users(const commands::CommandSpec& spec, commands::Arguments arguments);
+  // Returns false if the request needs no confirmation of leadership, and must first wait for
+  // another machine to show that the lease on the users holds.
+  bool require_valid_lease(const commands::CommandSpec& spec);
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
   // Returns false if `spec` covers the whole keyspace and the client may have missed a change of
   // the shard's slots. It has then refused the request, or has started
   // PortExecutor::confirm_fan_out().
   bool require_known_moves(const commands::CommandSpec& spec, commands::Arguments arguments);
-  [[gnu::cold]] bool try_delay_redirection(Slot slot);
   void mark_moves_as_reported(shard::MoveId last_move_id);
   [[gnu::cold]] void report_to_monitors(const commands::CommandSpec& spec,
                                         commands::Arguments arguments);
@@ -75,7 +74,6 @@ class ClientExecutor : public RequestRunner {
   std::optional<shard::MoveId> known_move_id_;
   // A refusal on this connection has followed the cluster's moves with lower ids.
   shard::MoveId known_move_limit_ = 0;
-  std::uint64_t delayed_input_end_ = 0;  // The requests before this offset have had their delay.
   bool has_recorded_fan_out_ = false;
   bool has_unconfirmed_fan_out_ = false;
   bool has_checked_moves_ = false;  // This describes the current request.

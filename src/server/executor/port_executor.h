@@ -12,6 +12,7 @@
 #include "commands/command_table.h"
 #include "commands/script_engine.h"
 #include "server/acl/acl_log.h"
+#include "server/acl/suspension_detector.h"
 #include "server/acl/user_directory.h"
 #include "server/executor/blocking_registry.h"
 #include "server/executor/call_recorder.h"
@@ -44,6 +45,8 @@ struct ExecutorContext {
   std::string_view site = {};
   bool reads_committed_version = true;
   bool offers_early_replies = true;
+  // Requests that no primary confirms wait for a clock sample; see SuspensionDetector.
+  bool detects_suspensions = false;
   // Without this thread, every request runs on the caller's, however long it takes.
   OffloadThread* offload_thread = nullptr;
   MemoryBudget* memory_budget = nullptr;  // Without it, slow requests may allocate any amount.
@@ -103,6 +106,11 @@ class PortExecutor : private store::KeyObserver {
   MonotonicTime get_demotion_time() const { return demotion_time_; }
   void refresh_shard_time() const {
     if (find_shard() != nullptr) find_shard()->refresh_time();
+  }
+  // Precondition: the port has a copy.
+  const SuspensionDetector& update_suspension_detector() {
+    suspension_detector_.record_time(find_shard()->get_time(), find_shard()->get_refresh_time());
+    return suspension_detector_;
   }
   // The shard's host calls this from handle_state_change() and handle_rollback().
   void handle_shard_state_change();
@@ -185,8 +193,6 @@ class PortExecutor : private store::KeyObserver {
   // Later calls handle_fan_out_confirmation() of the client. A port with `fan_outs` implements it.
   virtual void confirm_fan_out(std::uint64_t /*client_id*/, const FanOutKey& /*key*/,
                                shard::MoveId /*move_id*/) {}
-  // If it returns true, it later calls handle_delay_end() of the client, if that exists.
-  virtual bool try_delay_client(std::uint64_t /*client_id*/) { return false; }
 
   // store::KeyObserver
   void on_key_changed(std::string_view name) override;
@@ -216,6 +222,7 @@ class PortExecutor : private store::KeyObserver {
   ScriptStatistics script_statistics_;
   RequestOffloader offloader_{*this};
   AclLog acl_log_;
+  SuspensionDetector suspension_detector_;
   std::map<std::uint64_t, ClientExecutor*> clients_;
   std::vector<Message> ungated_messages_;  // These were published while the port had no copy.
   bool must_serve_all_blocked_ = false;

@@ -39,6 +39,27 @@ bool RequestLifecycle::check_wait_limit() {
   return false;
 }
 
+std::optional<MonotonicTime> RequestLifecycle::await_min_lease_time() {
+  if (!get_port_executor().get_context().detects_suspensions) return MonotonicTime::min();
+  shard::ReplyGate& gate = get_output().get_gate();
+  // A port without a copy has no samples, so it assumes a suspension before each arrival.
+  if (get_port_executor().find_shard() == nullptr) {
+    gate.get_time_wait().record_arrival_time(read_clock());
+    const MonotonicTime time = *gate.get_time_wait().find_arrival_time();
+    return read_clock() < time + SuspensionDetector::kVerificationTimeout ? time
+                                                                          : MonotonicTime::min();
+  }
+  // With a stopped clock, no sample is later than the arrival, and no timeout would end the wait.
+  if (get_shard().is_local_clock_stopped()) return MonotonicTime::min();
+  const SuspensionDetector& detector = get_port_executor().update_suspension_detector();
+  const MonotonicTime now = get_shard().get_refresh_time();
+  if (!detector.needs_sample(gate.get_time_wait().find_arrival_time().value_or(now), now))
+    return detector.get_detection_time(now);
+  get_shard().wait_for_clock_sample(gate);
+  state_.enter_state(kWaiting);
+  return std::nullopt;
+}
+
 std::string RequestLifecycle::describe_unconfirmed_users(std::optional<Slot> slot) const {
   std::string redirection = get_router().describe_refusal(slot, get_view());
   if (forwarded_client_ == nullptr && redirection.starts_with("MOVED")) return redirection;

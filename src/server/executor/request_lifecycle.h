@@ -132,6 +132,9 @@ class RequestLifecycle : public ClientEnvironment {
   void publish_messages(shard::Dependency dependency);
   // Returns whether the request, which has had no effect, may go on. Otherwise it has refused it.
   bool check_wait_limit();
+  // Returns the earliest start of a lease on the users that may authorize the request. Returns
+  // nothing if the request now waits for the clock sample that decides this.
+  std::optional<MonotonicTime> await_min_lease_time();
   std::string describe_unconfirmed_users(std::optional<Slot> slot) const;
   // Call this when a request that can wait for any time continues. Its reply, and those of the
   // requests behind it, then need a confirmation of the leadership from after that wait.

@@ -174,9 +174,17 @@ BlockedCommand::RetryResult RequestRunner::retry_blocked_command() {
   const AtomicRequest request = blocked_command_->get_request();
   const shard::Request shard_request =
       make_shard_request(request.spec->flags, blocked_command_->get_slot());
+  const bool is_replica_read = get_port_executor().get_role() == shard::Role::kReplica &&
+                               shard_request.access == shard::Access::kReplicaRead;
+  if (is_replica_read && !blocked_command_->is_deferred())
+    get_output().get_gate().get_time_wait().forget_arrival_time();
+  const std::optional<MonotonicTime> min_lease_time =
+      is_replica_read ? await_min_lease_time() : MonotonicTime::min();
+  if (!min_lease_time) return conclude_retry(reply_begin);
+  const UserDirectory& users = get_port_executor().get_context().users;
   if (const auto error = check_permissions(*request.spec, request.arguments)) {
     get_reply().write_error(*error);
-  } else if (!get_port_executor().get_context().users.has_lease(read_clock())) {
+  } else if (!users.has_lease(read_clock()) || users.get_confirmed_time() < *min_lease_time) {
     get_reply().write_error(describe_unconfirmed_users(shard_request.slot));
   } else if (admit(shard_request)) {
     execute_atomically(shard_request, request);

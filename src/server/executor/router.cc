@@ -85,12 +85,6 @@ bool Router::is_draining_with(std::optional<Slot> slot, control::ViewId view) co
   return std::ranges::any_of(get_topology().find_site_view(view)->shards, lists_slot_here);
 }
 
-bool Router::is_listed_early(Slot slot) const {
-  if (shard_ == nullptr || shard_->get_slot_ownership().is_owned(slot)) return false;
-  const control::ShardRoute* const route = find_route(std::nullopt);
-  return route != nullptr && route->slots == std::vector<SlotRange>{{slot, slot}};
-}
-
 bool Router::may_have_gained_slot(Slot slot) const {
   const control::ShardRoute* const route = find_route(std::nullopt);
   // Clients send the slot that a new shard lists early long before it moves, and expect the

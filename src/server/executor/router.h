@@ -44,8 +44,6 @@ class Router {
   }
   // Returns the shard that owns `slot`, or this port's own shard for no slot. May return null.
   const control::ShardRoute* find_route(std::optional<Slot> slot) const;
-  // Returns whether the topology lists `slot` for this port's new shard, which does not own it yet.
-  [[gnu::cold]] bool is_listed_early(Slot slot) const;
   // Returns this port as the clients of `view` know it.
   control::CopyAddress get_self(control::ViewId view) const;
   // Returns whether this port is the gateway of site view `view` for the request.

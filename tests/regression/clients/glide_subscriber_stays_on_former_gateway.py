@@ -15,8 +15,6 @@ from regression.clients.client_helpers import get_site_addresses, hand_over_shar
 from regression.clients.stock_clients import CLIENTS_DIRECTORY
 from regression.scenario import IS_CONTROL, Cluster, Router, run_main, wait_until
 
-KNOWN_ISSUE = "GLIDE subscriber stays on a former gateway"
-IS_RACE_DEPENDENT = True
 PROGRAM = """
 import {GlideClusterClient, GlideClusterClientConfiguration, Logger} from '@valkey/valkey-glide';
 Logger.init('off');

@@ -3,7 +3,7 @@
 1. Start a resharding to two shards. A loop of DBSIZE delays the first move.
 2. Once the topology lists the new shard with one slot, node-redis connects and increments a key of
    that slot. The control uses the next slot, which is in the same move.
-3. End the loop. No request may have run out of redirections.
+3. End the loop after 8 s. No request may have run out of redirections.
 """
 
 import contextlib
@@ -33,7 +33,7 @@ def main():
         # Entering the client's context would wait for its progress.
         client = stack.push(CounterClient("node-redis", [cluster.address], [key]))
         print(10**9, file=client.process.stdin, flush=True)
-        end_time = time.monotonic() + 2
+        end_time = time.monotonic() + 8
         while time.monotonic() < end_time:
             reader.call("DBSIZE")
         wait_until(lambda: client.counters, 30, "the client's first report")

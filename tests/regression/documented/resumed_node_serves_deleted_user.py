@@ -4,6 +4,7 @@
 2. Suspend that data node, with its clocks stopped. In the control, its clocks keep running.
 3. Delete the user through another site. After the acknowledgement, write `secret`.
 4. The user's connections send GET, SET and PUBLISH, and the node resumes. None may succeed.
+5. The user's subscribers and its blocked XREAD must get nothing from after the acknowledgement.
 """
 
 import os
@@ -18,9 +19,6 @@ from regression.documented.cluster_helpers import (
     get_site_address,
 )
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main
-
-KNOWN_ISSUE = "resumed node serves deleted user"
-IS_RACE_DEPENDENT = True
 
 
 def main():
@@ -39,22 +37,37 @@ def main():
             (replica["address"], "PUBLISH", "channel", 1),
         ]
         connections = [Connection(request[0]) for request in requests]
-        for connection in connections:
+        waiting_requests = [
+            (replica["address"], "SUBSCRIBE", "secrets"),
+            (site_address, "SUBSCRIBE", "__keyevent@0__:xadd"),
+            (replica["address"], "XREAD", "BLOCK", 0, "STREAMS", "stream", 0),
+        ]
+        waiters = [Connection(request[0]) for request in waiting_requests]
+        for connection in connections + waiters:
             call_checked(connection, "AUTH", "game", "revoked")
+        call_checked(administrator, "CONFIG", "SET", "notify-keyspace-events", "EA")
+        for waiter, request in zip(waiters[:2], waiting_requests):
+            call_checked(waiter, *request[1:])
+        call_checked(waiters[2], "READONLY")
+        waiters[2].send(*waiting_requests[2][1:])
         call_checked(connections[0], "READONLY")
         call_checked(connections[2], "SET", "other", 1)
         time.sleep(1)
         os.kill(pid, signal.SIGSTOP)
         if not IS_CONTROL:
             clocks.stop_clocks(replica["node"])
+        time.sleep(3)  # Until its log connections time out, the deletion would reach its sockets.
         call_checked(administrator, "ACL", "DELUSER", "game")
         call_checked(administrator, "SET", "secret", "newer")
+        call_checked(administrator, "XADD", "stream", "*", "secret", "newer")
+        for publisher in (administrator, Connection(shard["replicas"][0]["address"], 30)):
+            call_checked(publisher, "PUBLISH", "secrets", "newer")
         for connection, request in zip(connections, requests):
             connection.send(*request[1:])
         if not IS_CONTROL:
             clocks.resume_clocks(replica["node"])
         os.kill(pid, signal.SIGCONT)
-        replies = [connection.receive() for connection in connections]
+        replies = [connection.receive() for connection in connections + waiters]
         time.sleep(1)
         is_written = call_checked(administrator, "EXISTS", "written")
     return (
@@ -62,7 +75,7 @@ def main():
         "expected refusals; "
         + "; ".join(
             f"{' '.join(request[1:3])} got {str(reply)[:20]!r}"
-            for request, reply in zip(requests, replies)
+            for request, reply in zip(requests + waiting_requests, replies)
         )
         + f"; the SET was {'applied' if is_written else 'not applied'}",
     )
