@@ -6,6 +6,8 @@ from pathlib import Path
 from regression.log.log_faults import LogCluster, write_random_values
 from regression.scenario import Connection, wait_until
 
+FIRST_FORCED_EPOCH = 1 << 47
+
 
 class SlowRefillCluster(LogCluster):
     def __init__(self):
@@ -28,9 +30,7 @@ class SlowRefillCluster(LogCluster):
         """Returns once the election of shard 0 has been forced, without waiting for the refill."""
 
         def is_started():
-            result = self.force_recovery(timeout_s=2)
-            if result is None or result.returncode == 0:
-                return True
-            return "shard 0:" in result.stdout and "shards have no primary" in result.stderr
+            self.run_cluster("force-recover", "--accept-data-loss", "--timeout", 1, check=False)
+            return self.get_shard().get("epoch", 0) >= FIRST_FORCED_EPOCH
 
         wait_until(is_started, 60, "the forced election")
