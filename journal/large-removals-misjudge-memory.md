@@ -10,8 +10,9 @@
 
 My first guesses, freed data pages and a replica's replay, were wrong: the trace showed no free pages, and both excesses on the primary.
 
-**What remains.** Further values that counted twice were [fixed later](staged-value-counts-twice.md).
-On a busy machine, the test's sorted sets can still fail with a closed connection: it reads two large replies in turn, and a node at its limit disconnects a slow reader.
+**Later.** Further values that counted twice were [fixed later](staged-value-counts-twice.md).
+The test's sorted sets still failed with a closed connection: it left a reply of 7.8 MB unread while it handled another, and a node at its limit must disconnect such a client.
+Each of its connections now receives on a thread. Its requests and assertions are unchanged.
 
 **Tests.** That test, and `ForkMemoryTest`.
 

@@ -159,9 +159,6 @@ void Session::update_flow_control(bool is_input_exhausted) {
   const bool must_read_on = is_output_stalled || is_blocked() || is_blocked_on_primary();
   const std::size_t max_input_bytes =
       must_read_on && get_user() != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
-  // A gateway's credits bound the input of a forwarded client.
-  if (connection_)
-    connection_->set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
   }
@@ -172,6 +169,10 @@ void Session::update_flow_control(bool is_input_exhausted) {
   if (buffer_bytes > kUnreservedBufferBytes || buffer_memory_.get_size_bytes() > 0) [[unlikely]] {
     account_buffers(buffer_bytes);
   }
+  // A gateway's credits bound the input of a forwarded client.
+  if (connection_)
+    connection_->set_input_paused(input_memory_wait_ ||
+                                  (!is_input_exhausted && input_.get_size() >= max_input_bytes));
 }
 
 void Session::watch_output_stall() {

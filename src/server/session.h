@@ -9,6 +9,7 @@
 
 #include "server/connection/connection.h"
 #include "server/executor/client_executor.h"
+#include "server/memory/input_memory_wait.h"
 #include "server/request_buffer.h"
 #include "server/request_tracer.h"
 
@@ -178,6 +179,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void account_buffers(std::size_t buffer_bytes);
   void count_large_buffers(std::size_t buffer_bytes);
   void reserve_buffer_memory(std::size_t allocated_bytes);
+  bool may_wait_for_input_memory() const;
   std::size_t get_forwarded_pipeline_bytes() const;
   bool has_backlog_at_memory_limit() const;
   void abort_at_memory_limit();
@@ -201,6 +203,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   std::optional<Connection> connection_;
   std::unique_ptr<io::Timer> output_stall_timer_;
   std::unique_ptr<io::Timer> final_turn_timer_;
+  std::unique_ptr<InputMemoryWait> input_memory_wait_;
   std::shared_ptr<const LargeRequest> large_request_;
   std::size_t large_buffer_bytes_ = 0;
   std::size_t peak_socket_bytes_ = 0;  // This is the maximum since the socket's queue was empty.

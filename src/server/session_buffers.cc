@@ -38,6 +38,7 @@ void Session::account_buffers(std::size_t buffer_bytes) {
 // Returns whether the buffers can shrink only if the client reads or sends.
 bool Session::waits_for_client() const {
   if (socket_queued_bytes_ > 0) return true;
+  if (input_memory_wait_) return false;
   if (has_pending_request() || has_forwarded_request() || !get_output().get_gate().is_empty()) {
     return false;
   }
@@ -63,7 +64,8 @@ void Session::count_large_buffers(std::size_t buffer_bytes) {
 }
 
 void Session::reserve_buffer_memory(std::size_t allocated_bytes) {
-  const bool has_grown = allocated_bytes > buffer_memory_.get_size_bytes();
+  std::unique_ptr<InputMemoryWait> wait = std::move(input_memory_wait_);
+  const bool has_grown = wait || allocated_bytes > buffer_memory_.get_size_bytes();
   buffer_memory_.resize(allocated_bytes);
   const bool is_mostly_output = get_unsent_bytes() > input_.get_size();
   // A pipeline of large replies, or a large input, must leave room for ordinary requests.
@@ -73,10 +75,24 @@ void Session::reserve_buffer_memory(std::size_t allocated_bytes) {
   const MemoryUse ordinary_use = is_mostly_output ? MemoryUse::kOutput : MemoryUse::kInput;
   buffer_memory_.set_use(is_greedy ? MemoryUse::kOutput : ordinary_use);
   if (!has_grown || is_closing_ || has_finished_slow_request()) return;
-  const MemoryBudget& budget = port_.get_node().memory_budget;
+  MemoryBudget& budget = port_.get_node().memory_budget;
   if (!budget.is_exhausted(is_greedy ? MemoryUse::kWrite : ordinary_use)) return;
-  if (!is_mostly_output) return refuse_input(allocated_bytes);
-  abort_at_memory_limit();
+  if (is_mostly_output) return abort_at_memory_limit();
+  if (!wait && is_greedy && may_wait_for_input_memory()) {
+    wait = std::make_unique<InputMemoryWait>(port_.get_worker().get_loop(), budget,
+                                             [this] { wake(); });
+  }
+  if (!wait || !wait->try_schedule_retry()) return refuse_input(allocated_bytes);
+  input_memory_wait_ = std::move(wait);
+}
+
+// Returns whether the input can pause, and would fit without the buffers of other clients. Paused
+// inputs stay within the last margin, apart from the step at which one begins to count twice.
+bool Session::may_wait_for_input_memory() const {
+  const MemoryBudget& budget = port_.get_node().memory_budget;
+  return connection_ &&
+         std::cmp_less_equal(buffer_memory_.get_size_bytes(), budget.get_preemptable_bytes()) &&
+         std::cmp_less_equal(-budget.get_available_bytes(MemoryUse::kInput), 2 * kLargeInputBytes);
 }
 
 // A pipeline of ordinary requests waits in the socket of a direct client. A gateway holds a window

@@ -163,6 +163,40 @@ def test_slow_readers_give_way_to_growing_data(start_cluster, is_write_large):
     cluster.wait_until_healthy()
 
 
+@pytest.mark.parametrize(
+    "is_forwarded",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="A forwarded request's input cannot pause",
+                raises=(OSError, ReplyError),
+                strict=False,
+            ),
+        ),
+    ],
+    ids=["direct", "forwarded"],
+)
+def test_slow_readers_give_way_to_a_large_request(start_cluster, is_forwarded):
+    cluster = start_cluster(
+        settings={
+            "data_nodes.max_memory": "512MiB",
+            "server.write_timeout": "20s",
+            "log.lease_duration": "2s",
+        }
+    )
+    shard = cluster.get_shard()
+    address = shard["primary"]["address"]
+    gateway = find_gateway(cluster, cluster.get_site(shard["replicas"][0]["node"]))
+    with Connection(gateway if is_forwarded else address) as connection:
+        connection.execute("SETRANGE", "value", 16 * MIB, "x")
+        with read_slowly([address], "value", 22):
+            # Its record is small, so the request needs memory only for its input.
+            assert connection.execute("SET", "value", b"y" * 80 * MIB, "NX") is None
+    check_peak_memory(cluster, 512 * MIB)
+
+
 def stop_replica_and_lower_its_limit(cluster):
     """Returns its node, which then has as little room as if it held more shards than others."""
     node_name = cluster.get_shard()["replicas"][0]["node"]

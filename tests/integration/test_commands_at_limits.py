@@ -5,7 +5,10 @@ is refused, and make no other client's write fail. So a new command that allocat
 announce_allocation() or reserve_result_memory() fails here.
 """
 
+import queue
+import threading
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -21,6 +24,7 @@ from harness.limits import (
 )
 from harness.metrics import get_metrics_address, read_metrics
 from harness.paths import KEELKV_INSTRUMENTED
+from harness.resp import DEFAULT_TIMEOUT_S
 
 MAX_MEMORY_BYTES = 224 * MIB
 SETTINGS = {
@@ -76,6 +80,31 @@ OTHER_SECTIONS = {
 }
 
 
+class EagerConnection(Connection):
+    """Receives on its own thread, because a node at its limit disconnects a client that leaves a
+    large reply unread while it awaits or parses another.
+    """
+
+    def __init__(self, address):
+        super().__init__(address, decode=False)
+        self._chunks = queue.SimpleQueue()
+        threading.Thread(target=self._receive_until_closed, daemon=True).start()
+
+    def _receive_until_closed(self):
+        with suppress(OSError):
+            while True:
+                with suppress(TimeoutError):
+                    if not (chunk := self.socket.recv(4 * MIB)):
+                        break
+                    self._chunks.put(chunk)
+        self._chunks.put(b"")
+
+    def _receive_bytes(self):
+        if chunk := self._chunks.get(timeout=DEFAULT_TIMEOUT_S):
+            return chunk
+        raise ConnectionError(f"{self.address} closed the connection")
+
+
 def execute_until_accepted(connection, *request):
     def try_request():
         if is_out_of_memory(connection.execute_pipeline([request])[0]):
@@ -111,7 +140,7 @@ def fill_memory(addresses, connection):
 
 def find_violations(cluster, limit, family, max_choice_count):
     """Yields a description of each request that breaks a promise."""
-    primaries = [Connection(cluster.wait_for_primary()["address"], decode=False) for _ in range(2)]
+    primaries = [EagerConnection(cluster.wait_for_primary()["address"]) for _ in range(2)]
     connection = primaries[0]
     addresses = [get_metrics_address(cluster, f"data-{site}1") for site in SITES]
     pids = list_data_node_pids(cluster)
