@@ -26,15 +26,18 @@ A directory whose logs were younger than its last checkpoint counted as empty, a
 | Check only the cluster version, as the first fix did | It covers nothing before the finalization, and a directory that has joined by then stays |
 | Exit only at a data node's request | The data nodes could read their map from that disk first |
 | Read the ID from the directory's system log, as a model reviewer proposed | Not built. Only three log nodes have that log, and data nodes of 0.3.0 send no ID to compare it with. |
+| Compare only the memberships | In random runs that removed the ID at every start, this refused intact directories. The node's own incarnation, and the one under which the peer last voted, now count too. Damaged and empty logs are no evidence against a directory, because they blocked forced recoveries. |
 | Require equal incarnations | An intact member differs from another after any election that one of them has missed |
 
 ## What remains
 
 A node that still runs 0.3.0 accepts any directory, and no later release can change that. If all three members restart, two foreign directories outvote the third, as two foreign IDs do.
 
+In 600 runs of `CopiesConvergeAfterForcedRecovery` in which no node ever received an ID, five refused a directory of their own cluster, and one stayed unavailable. The traces that were read had several reboots of each member. A real node has its ID seconds after its first start.
+
 ## Tests
 
-`DirectoryWithoutId.*` in the simulator, with four deliberate bugs, and the scripts `disk_of_previous_release_replaces_log`, `disk_of_previous_release_joins_unfinalized_cluster`
+`DirectoryWithoutId.*` in the simulator, with five deliberate bugs, and the scripts `disk_of_previous_release_replaces_log`, `disk_of_previous_release_joins_unfinalized_cluster`
 and `disk_of_previous_release_joins_rolling_upgrade`.
 
 ## Cost

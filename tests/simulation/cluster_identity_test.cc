@@ -245,6 +245,19 @@ TEST_P(DirectoryWithoutId, IsAcceptedAfterForcedRecoveryWithNewIncarnations) {
   require(log != nullptr && log->get_end() > end, "log-a1 follows the new leader");
 }
 
+TEST_P(DirectoryWithoutId, IsAcceptedAfterPromiseThatReplacesAllIncarnations) {
+  start_with_bug("bug_relate_only_memberships");
+  for (const auto& node : cluster_->get_log_nodes()) node->lose_power();
+  run_for(2s);
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  get_log_node(kSiteA).stall_disk_for(3s);
+  run_for(2900ms);
+  get_log_node(kSiteA).lose_power();
+  upgrade_node(kSiteA);
+  wait_for_identity_check();
+  require(!get_log_node(kSiteA).has_refused_directory(), "log-a1 accepts its directory");
+}
+
 INSTANTIATE_TEST_SUITE_P(, DirectoryWithoutId, testing::Bool(), DirectoryWithoutId::get_run_name);
 
 TEST_F(LogScenario, TwoDirectoriesWithoutIdConfirmEachOther) {

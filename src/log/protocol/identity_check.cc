@@ -16,8 +16,9 @@ constexpr Duration kRequestInterval = 250ms;
 constexpr Duration kAnswerTimeout = 1s;
 constexpr Duration kWarningDelay = 3s;
 
-std::vector<Incarnation> list_incarnations(const Membership& membership) {
-  std::vector<Incarnation> incarnations;
+std::vector<Incarnation> list_incarnations(const Membership& membership,
+                                           Incarnation extra_incarnation) {
+  std::vector<Incarnation> incarnations{extra_incarnation};
   for (const Member& member : membership) {
     incarnations.push_back(member.incarnation);
     if (member.predecessor) incarnations.push_back(member.predecessor->incarnation);
@@ -26,15 +27,21 @@ std::vector<Incarnation> list_incarnations(const Membership& membership) {
   return incarnations;
 }
 
-bool have_common_incarnation(const Membership& membership, const Membership& other) {
-  const std::vector<Incarnation> incarnations = list_incarnations(membership);
-  return std::ranges::find_first_of(incarnations, list_incarnations(other)) != incarnations.end();
+// After a power loss everywhere, a promise that only the peer has stored replaces all members. The
+// peer then still has its old `voting_incarnation`, and names `own_incarnation`.
+bool have_common_incarnation(const Membership& membership, Incarnation own_incarnation,
+                             const AcceptorState& peer_state) {
+  const bool uses_only_members = reach_injection_point("bug_relate_only_memberships");
+  const auto incarnations = list_incarnations(membership, uses_only_members ? 0 : own_incarnation);
+  const auto peer_incarnations = list_incarnations(
+      peer_state.membership, uses_only_members ? 0 : peer_state.voting_incarnation);
+  return std::ranges::find_first_of(incarnations, peer_incarnations) != incarnations.end();
 }
 
 // Such a recovery can replace all incarnations at once, and the node may hold writes to quarantine.
 bool has_missed_forced_recovery(const Membership& membership, std::string_view node_name) {
   const std::optional<std::size_t> index = find_member_index(membership, node_name);
-  return index && membership[*index].discard_epoch != 0 && membership[*index].incarnation == 0 &&
+  return index && membership[*index].incarnation == 0 &&
          !reach_injection_point("bug_refuse_directory_after_forced_recovery");
 }
 
@@ -108,11 +115,12 @@ IdentityCheck::Evidence IdentityCheck::collect_evidence(ShardId shard_id) const 
     if (result == peer.results.end() || !result->second.status.exists) continue;
     const AcceptorState& state = result->second.status.state;
     const bool is_active = result->second.status.leader_epoch != 0;
-    if (have_common_incarnation(memberships_.at(shard_id), state.membership) ||
+    if (have_common_incarnation(memberships_.at(shard_id), context_.storage.get_incarnation(),
+                                state) ||
         reach_injection_point("bug_accept_unrelated_directory")) {
       evidence.has_related_copy = true;
       evidence.has_active_related_copy |= is_active;
-    } else if (!state.is_tombstone() &&
+    } else if (!state.is_damaged &&
                !has_missed_forced_recovery(state.membership, context_.options.node_name)) {
       evidence.unrelated_sites.insert(peer.node.site);
       evidence.has_active_unrelated_copy |=

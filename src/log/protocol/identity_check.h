@@ -12,7 +12,7 @@ namespace keelkv::log {
 
 class IdentityCheck {
  public:
-  // `memberships` has an entry for each of the directory's logs, other than tombstones.
+  // `memberships` has an entry for each of the directory's logs that has had a record.
   IdentityCheck(ServiceContext& context, std::map<ShardId, Membership> memberships);
 
   void handle_connected(ConnectionId connection) { send_requests(connection); }

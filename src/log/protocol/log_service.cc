@@ -210,8 +210,10 @@ class LogServiceImplementation final : public LogService {
 
   void start_identity_check() {
     std::map<ShardId, Membership> memberships;
-    for (const ShardId shard_id : list_logs())
-      memberships[shard_id] = get_status(shard_id)->state.membership;
+    for (const ShardId shard_id : list_logs()) {
+      const LogStatus status = *get_status(shard_id);
+      if (status.end.lsn > 0) memberships[shard_id] = status.state.membership;
+    }
     identity_check_.emplace(context_, std::move(memberships));
   }
 
