@@ -7,6 +7,7 @@ from regression.clients.unreported_xread import read_during_failover
 from regression.scenario import run_main
 
 KNOWN_ISSUE = "unreported XREAD is refused"
+IS_RACE_DEPENDENT = True  # The primary can report the IDs before its pause takes effect.
 
 
 def main():
