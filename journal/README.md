@@ -312,6 +312,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [single-data-site.md](single-data-site.md): `init` crashed with data nodes in one site.
 - [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
 - [slow-readers-refuse-large-request.md](slow-readers-refuse-large-request.md): Slow readers made another client's large write fail.
+- [snapshot-keeps-expanded-values.md](snapshot-keeps-expanded-values.md): A snapshot kept changed values expanded.
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
 - [split-block-copies-reply.md](split-block-copies-reply.md): A gateway copied a block's large reply twice.
 - [staged-value-counts-twice.md](staged-value-counts-twice.md): A large write counted its value twice.

@@ -1,5 +1,8 @@
 #include "store/compression/key_expander.h"
 
+#include <algorithm>
+#include <span>
+
 #include "base/check.h"
 #include "base/injection.h"
 #include "store/compression/compressed_value.h"
@@ -42,6 +45,19 @@ Entry* KeyExpander::activate_entry(const KeyLocation& location, Entry& entry,
                          &entry,
                          is_committed ? expanded : nullptr});
   return expanded;
+}
+
+const Entry* KeyExpander::find_compressed_entry(const KeyLocation& location,
+                                                std::uint64_t ignored_count) const {
+  // A command changes a key soon after opening it, and a script may have opened many thousands.
+  constexpr std::size_t kMaxSearchedCount = 64;
+  const std::size_t count = std::min<std::size_t>(
+      {expansions_.size(), expansion_count_ - ignored_count, kMaxSearchedCount});
+  for (const Expansion& expansion : std::span(expansions_).last(count)) {
+    if (expansion.location.table == location.table && expansion.location.name == location.name)
+      return expansion.compressed_entry;
+  }
+  return nullptr;
 }
 
 void KeyExpander::restore_unwritten_keys() {

@@ -27,6 +27,10 @@ class KeyExpander {
 
   bool has_expansions() const { return !expansions_.empty(); }
   std::size_t count_expansions() const { return expansions_.size(); }
+  // Returns the compressed entry from which the key was just expanded, or null. Ignores the first
+  // `ignored_count` of all expansions.
+  const Entry* find_compressed_entry(const KeyLocation& location,
+                                     std::uint64_t ignored_count) const;
   // Invalidates every Key and view of a client's key. Precondition: no write has committed since
   // the expansions.
   void restore_unwritten_keys();

@@ -46,8 +46,12 @@ struct Partition {
   // The keys ahead of the scan that have changed since the cut, and that it must skip.
   absl::btree_set<KeyFingerprint> changed_keys;
   std::deque<std::unique_ptr<ValueCapture>> captures;
+  // These are copies of compressed keys that have changed, which a slot move expands later.
+  std::vector<std::pair<TableId, Entry*>> deferred_keys;
 
-  bool is_complete() const { return table >= kTableCount && captures.empty(); }
+  bool is_complete() const {
+    return table >= kTableCount && captures.empty() && deferred_keys.empty();
+  }
   std::uint64_t get_next_order() const { return get_scan_order(table, position); }
 };
 
@@ -59,7 +63,8 @@ class SnapshotWriter::Implementation final : public MutationListener {
       : state_(&database.get_state()),
         options_(options),
         digest_(options.slots ? database.get_digest(*options.slots) : database.get_digest()),
-        cut_undo_sequence_(state_->undo_log.get_end_sequence()) {
+        cut_undo_sequence_(state_->undo_log.get_end_sequence()),
+        cut_expansion_count_(state_->key_expander.get_total_expansion_count()) {
     KEELKV_CHECK(options.partition_count > 0);
     for (std::size_t index = 0; index < options.partition_count; ++index) {
       partitions_.push_back(
@@ -74,6 +79,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
   Implementation& operator=(const Implementation&) = delete;
 
   ~Implementation() override {
+    abort();
     if (state_ != nullptr) std::erase(state_->listeners, this);
   }
 
@@ -85,6 +91,8 @@ class SnapshotWriter::Implementation final : public MutationListener {
       if (!partition.captures.empty()) {
         advance_capture(partition);
         cost += options_.step_cost_bytes;
+      } else if (!partition.deferred_keys.empty()) {
+        cost += write_deferred_key(partition);
       } else if (!partition.is_complete()) {
         cost += scan_keys(partition);
       }
@@ -116,7 +124,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
     if (get_scan_order(location.table, location.hash) < partition.get_next_order()) return;
     if (partition.changed_keys.insert(get_fingerprint(location)).second && entry != nullptr) {
       reach_injection_point("snapshot_key_written_before_change");
-      write_key(partition, location, *entry);
+      write_changing_key(partition, location, *entry);
     }
   }
 
@@ -165,6 +173,30 @@ class SnapshotWriter::Implementation final : public MutationListener {
         get_partition(id).output.write(effect::ReserveTable{static_cast<TableId>(id), key_count});
       }
     }
+  }
+
+  // A capture would keep an expanded value in memory, and uncompressed, until its turn.
+  void write_changing_key(Partition& partition, const KeyLocation& location, const Entry& entry) {
+    const Entry* const compressed =
+        entry.is_compressed()
+            ? &entry
+            : state_->key_expander.find_compressed_entry(location, cut_expansion_count_);
+    if (compressed != nullptr && options_.slots) {
+      partition.deferred_keys.emplace_back(
+          location.table,
+          state_->allocator.share_entry(location.name, *compressed, compressed->get_deadline()));
+    } else {
+      write_key(partition, location, compressed != nullptr ? *compressed : entry);
+    }
+  }
+
+  // Returns the cost.
+  std::size_t write_deferred_key(Partition& partition) {
+    const auto [table, entry] = partition.deferred_keys.back();
+    partition.deferred_keys.pop_back();
+    const std::size_t cost = write_key(partition, locate_key(table, entry->get_name()), *entry);
+    state_->allocator.release(entry);
+    return kKeyCostBytes + cost;
   }
 
   // Returns the cost.
@@ -272,6 +304,9 @@ class SnapshotWriter::Implementation final : public MutationListener {
   void abort() {
     is_aborted_ = true;
     captures_by_value_.clear();
+    for (const Partition& partition : partitions_) {
+      for (const auto& [table, entry] : partition.deferred_keys) state_->allocator.release(entry);
+    }
     partitions_.clear();
     queue_ = {};
   }
@@ -281,6 +316,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
   const SnapshotOptions options_;
   const std::uint64_t digest_;
   const std::uint64_t cut_undo_sequence_;
+  const std::uint64_t cut_expansion_count_;
 
   SectionQueue queue_;
   std::deque<Partition> partitions_;

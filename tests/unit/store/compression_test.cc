@@ -445,6 +445,35 @@ TEST_F(CompressionTest, SnapshotLoadsWithoutExpandingAndBeforeItsDictionary) {
   check_records();
 }
 
+TEST_F(CompressionTest, KeysThatChangeDuringASnapshotOrMoveAreCompressedAgain) {
+  constexpr std::size_t kHashCount = 50;
+  constexpr std::size_t kFieldBytes = 63'000;
+  const auto write_hashes = [this](char letter) {
+    for (std::size_t index = 0; index < kHashCount; ++index) {
+      execute(fmt::format("hash{}", index), [&](Transaction& transaction, Key& key) {
+        transaction.set_field(key, "field", std::string(kFieldBytes, letter), kNoDeadline);
+      });
+    }
+    database_->get_compressor().compress_all_keys();
+  };
+  for (const bool is_move : {false, true}) {
+    SCOPED_TRACE(is_move);
+    write_hashes('a');
+    ASSERT_EQ(count_compressed_keys(), kHashCount);
+    SnapshotOptions options;
+    if (is_move) options.slots = SlotSet().set();
+    SnapshotWriter writer(*database_, options);
+    write_hashes('b');
+    EXPECT_LT(database_->get_memory_bytes() + writer.get_pending_bytes(),
+              kHashCount * kFieldBytes / 4);
+    SnapshotVerifier verifier;
+    while (!writer.is_complete()) writer.run_step();
+    while (const auto section = writer.take_section())
+      ASSERT_TRUE(verifier.add_section(section->effects));
+    EXPECT_TRUE(verifier.finish(writer.get_digest()));
+  }
+}
+
 TEST_F(CompressionTest, SnapshotOfClusterVersion2HasOnlyItsEffects) {
   write_records();
   execute("hash", [](Transaction& transaction, Key& key) {
