@@ -186,3 +186,21 @@ The first four rows are a second reading of earlier edits.
 | Tests of the store, the executor and the simulator compare `get_ordered_digest`, and a simulated copy calls `finish_loading` | They ignored a list's order | Stricter | The new digest is the former one plus a term for the order. |
 | The cutover's warning must name the source and `NOPERM` | No | Stricter | |
 | `create_tls_options` takes a subject name | No | As strict | The default is the former value. |
+
+## The edits after 0686d47
+
+An independent model reviewer read every removed or changed line in `tests` and `spec`, and ran none of these tests. No model changed, nor did `.ci` or the `Makefile`.
+
+| Edit | Was the old test wrong? | Verdict | Reason or action |
+|---|---|---|---|
+| The stock clients' resharding and one compression test run on tmpfs | They depended on [a shared disk](disk-stalls-in-tests.md) | The same assertions, **weaker on sync latency** | A probe measured the stalls. The compression test then found [a bug](snapshot-keeps-expanded-values.md). |
+| `test_commands_at_limits.py` receives on threads | Yes: it required a slow reader to stay connected at the memory limit | The same assertions, **a lighter workload** | Its peak memory no longer includes an unread reply. `test_budgets.py` has slow readers, but not for every command. |
+| `import_drops_producer_state` requires refusals | It was an expected failure | **Another requirement** | No test requires the state to survive a round trip, and it does not. |
+| The differential migration passes `--drop-producer-state` | Outdated | As strict | Its commands include `IDMP`, so it no longer runs the import's default. |
+| `removed_shard_blocks_slot_repair` waits for the log's deletion and follows the command's advice | It was an expected failure that could pass | Stricter on data, weaker on timing | It also checks old keys and the resharding. A write is retried for the router's default time instead of 0.2 s. |
+| `forced_recovery_hides_shard_on_added_log_nodes` | Too lenient | Stricter | A report no longer excuses missing keys, and the wait of 20 s is gone. |
+| `resumed_node_serves_deleted_user` deletes the user 3 s later, and adds subscribers and an `XREAD` | It could pass without the fix | Stricter | |
+| `node_redis_fails_on_slot_of_new_shard` delays the move for 8 s instead of 2 s; the mass expiry includes `DBSIZE` | No | Stricter | |
+| Two tests also wait for `INFO keyspace` | `DBSIZE` no longer proves a deletion | As strict | |
+| Five scripts only lose their expected-failure marks, and several setups move to shared modules | No | Stricter; as strict | The moved steps and limits are the same. |
+| A simulated copy downloads no corrupt snapshot | No | As strict | Only new tests corrupt one. |
