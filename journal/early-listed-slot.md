@@ -12,7 +12,7 @@ and the new shard with the empty range from 1 to 0, which adds it to the client'
 
 Listing the shard only just before the freeze was rejected: it has had the source's scripts since the import began, and would miss a `SCRIPT FLUSH`.
 
-**Failed attempt.** The first fix delayed each redirection by 400 ms, so that the client's attempts spanned 6 s. A first move can take longer, if flushes keep delaying it. The test now delays it for 8 s.
+**Failed attempt.** The first fix delayed each redirection by 400 ms, so that the client's attempts spanned 6 s. A first move can take longer, in principle, although readers and flushes delayed it by only 5 s in a test. The script therefore checks the topology itself too.
 
 **Tests.** `clients/node_redis_fails_on_slot_of_new_shard` and `clients/waiting_move_makes_slot_unreachable`.
 

@@ -3,7 +3,7 @@
 1. Start a resharding to two shards. A loop of DBSIZE delays the first move.
 2. Once the topology lists the new shard with one slot, node-redis connects and increments a key of
    that slot. The control uses the next slot, which is in the same move.
-3. End the loop after 8 s. No request may have run out of redirections.
+3. End the loop. No request may have run out of redirections.
 """
 
 import contextlib
@@ -27,13 +27,23 @@ def main():
     ) as cluster, contextlib.ExitStack() as stack:
         cluster.wait_until_healthy()
         reader = Connection(get_site_address("a"), 20)
+        named_connection = Connection(get_site_address("a"), 20)
+        named_connection.call("CLIENT", "SETINFO", "LIB-NAME", "node-redis")
         reader.call("KEELKV", "RESHARD", 2)
         while len(reader.call("CLUSTER", "SLOTS")) == 1:
             reader.call("DBSIZE")
+        ranges = named_connection.call("CLUSTER", "SLOTS")
+        # The client's success must not depend on the duration of the move.
+        source_range, listed_range = (
+            next(entry for entry in ranges if entry[0] <= slot <= entry[1])
+            for slot in (0, LISTED_SLOT)
+        )
+        if listed_range[:2] == [LISTED_SLOT] * 2 and listed_range[2] != source_range[2]:
+            return False, f"expected the owner of slot {LISTED_SLOT}, got the new shard"
         # Entering the client's context would wait for its progress.
         client = stack.push(CounterClient("node-redis", [cluster.address], [key]))
         print(10**9, file=client.process.stdin, flush=True)
-        end_time = time.monotonic() + 8
+        end_time = time.monotonic() + 2
         while time.monotonic() < end_time:
             reader.call("DBSIZE")
         wait_until(lambda: client.counters, 30, "the client's first report")
