@@ -43,7 +43,8 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
            shard::Admission::kExecute;
   };
   const auto is_key_admitted = [&](std::uint32_t index) {
-    return is_admitted(get_key_slot(arguments[index]));
+    const Slot slot = get_key_slot(arguments[index]);
+    return !get_router().is_unverified(slot) && is_admitted(slot);
   };
   // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
   if ((spec.handler != nullptr && !spec.has_keys() && !is_admitted(std::nullopt)) ||

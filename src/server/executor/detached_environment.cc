@@ -27,6 +27,7 @@ DetachedEnvironment::DetachedEnvironment(RequestRunner& client, OffloadThread& t
       slots_(port_.find_shard()->get_slot_ownership()),
       is_blocking_retry_(client.is_blocking_retry()),
       must_refuse_keys_(client.must_refuse_keys()),
+      may_have_unverified_slots_(client.get_router().may_have_unverified_slots()),
       records_script_reads_(client.find_script_reads() != nullptr),
       is_memory_limit_reached_(client.is_memory_limit_reached()),
       log_space_level_(client.get_log_space_level()),
@@ -160,7 +161,7 @@ std::optional<std::string> DetachedEnvironment::check_permissions(const CommandS
 std::optional<std::string> DetachedEnvironment::check_script_command(const CommandSpec& spec,
                                                                      Arguments arguments) {
   const auto is_key_admitted = [&](std::uint32_t index) {
-    return !must_refuse_keys_ &&
+    return !must_refuse_keys_ && !may_have_unverified_slots_ &&
            slots_.is_admitted(get_key_slot(arguments[index]), spec.may_write());
   };
   std::optional<std::string> error;

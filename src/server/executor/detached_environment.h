@@ -113,6 +113,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   const shard::SlotOwnership slots_;
   const bool is_blocking_retry_;
   const bool must_refuse_keys_;
+  const bool may_have_unverified_slots_;
   const bool records_script_reads_;
   const bool is_memory_limit_reached_;
   const SpaceLevel log_space_level_;

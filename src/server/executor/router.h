@@ -37,6 +37,13 @@ class Router {
     const control::ShardRoute* const owner = get_topology().find_slot_owner(slot);
     return owner == nullptr || owner->id == shard_->get_id() || !has_missed_move_of(slot);
   }
+  // See Topology::unverified_slots. Precondition of both: the port has a shard.
+  bool is_unverified(Slot slot) const {
+    return get_topology().unverified_slots[slot] && was_recovered_by_force();
+  }
+  bool may_have_unverified_slots() const {
+    return get_topology().unverified_slots.any() && was_recovered_by_force();
+  }
   // Returns whether the request is for this port's shard, which then decides on its admission.
   bool may_serve_slot(const std::optional<Slot>& slot) const {
     return shard_ != nullptr &&
@@ -69,10 +76,6 @@ class Router {
   // Returns whether the map, which has another owner for `slot`, is more recent than the shard. A
   // forced recovery can bring back slots that have moved away.
   [[gnu::cold]] bool has_missed_move_of(Slot slot) const;
-  // Precondition: the port has a shard.
-  bool is_unverified(Slot slot) const {
-    return get_topology().unverified_slots[slot] && was_recovered_by_force();
-  }
   [[gnu::cold]] bool was_recovered_by_force() const;
   const control::CopyAddress* find_redirection_target(std::optional<Slot> slot) const;
   // Returns whether this port is a former gateway that `view` still lists with `slot`.

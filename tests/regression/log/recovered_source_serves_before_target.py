@@ -4,12 +4,15 @@
    not. Stop log-c1, and reshard to two (the trigger), which moves slots from shard 2 to shard 1.
 2. Take a snapshot of shard 1. Kill the data nodes, wipe log-a1 and log-b1, and hide the snapshot,
    so that the copies of shard 1 keep loading.
-3. Recover the system shard, and then shards 0 and 2 with --shard. Write keys.
+3. Recover the system shard, and then shards 0 and 2 with --shard. Write keys, also from a fast
+   and a slow script that declare none.
 4. Put the snapshot back. Expected: every key whose SET got OK reads back.
 """
 
 from regression.log.log_faults import DATA_NODES, LOG_NODES, LogCluster
-from regression.scenario import IS_CONTROL, run_main, wait_until
+from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
+
+SCRIPT = "for _ = 1, ARGV[2] do end return redis.call('SET', ARGV[1], 'value')"
 
 
 def main():
@@ -47,6 +50,11 @@ def main():
             )
         keys = [f"new:{index}" for index in range(30)]
         keys = [key for key in keys if cluster.call("SET", key, "value", deadline_s=0.05) == "OK"]
+        source = Connection(cluster.get_primary(2)["address"])
+        for index in range(30):
+            key, iteration_count = f"script:{index}", index % 2 * 2_000_000
+            if source.call("EVAL", SCRIPT, 0, key, iteration_count) == "OK":
+                keys.append(key)
         cluster.run_local("kill", *members)
         for path, hidden_path in zip(paths, hidden_paths):
             hidden_path.rename(path)

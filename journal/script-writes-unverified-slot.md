@@ -1,0 +1,13 @@
+# A script wrote to a recovered shard's unverified slots
+
+Found by an independent model reviewer of [the fix](forced-recovery-loses-slot-moves.md) that withholds those slots.
+
+**Symptom.** A forced recovery took back the cluster map and a shard that had given slots away. While their new owner was loading, `EVAL` without declared keys wrote to them, and the slot repair then deleted 8 of 51 acknowledged writes.
+
+**Cause.** Only the routing of a request's declared keys checked `Topology::unverified_slots`.
+
+**Fix.** Each key of a script's command is checked too, on the worker and on the offload thread.
+
+**Limit.** `SCAN`, `KEYS` and `DBSIZE` on that shard may still include the outdated keys of those slots until the repair.
+
+**Test.** `tests/regression/log/recovered_source_serves_before_target.py`.
