@@ -27,6 +27,14 @@ The fixed build had its logs in tmpfs for 100 B. The others shared a disk with f
 
 ## What remains
 
+**The unchanged soak test still fails.** Three of its cases ran once, on 16 shared cores at a load of 75 to 115, with their logs in tmpfs:
+
+| Case | Result |
+|---|---|
+| 100 B, site | Passed, with a recovery of 0.98 s. |
+| 100 B, direct | The p99 was 1.0 s and recovery took 0.64 s, but 24,060 of 103 million requests lost their connection, presumably to the client's timeout of 2 s. |
+| 4 KiB, direct | No recovery within 10 s. In a shorter repetition the queues emptied in 0.8 s, but writes then kept taking 5-30 ms against a limit of 7 ms. Whether snapshots or the machine's load caused that was not traced. |
+
 **The cases with 4 KiB and 256 KiB still fail on a saturated disk.** Samples of the log nodes' metrics showed up to 1.3 s without an append: behind the checkpoint of a full journal,
 and also with room in the journal, presumably behind one sync. A write that has executed by then can no longer be refused.
 

@@ -51,6 +51,7 @@ None of them produced a report, and their limits are unchanged.
 | Three tests of the memory budget | They failed at that load. The budget relies on resident memory and jemalloc's counters, which a sanitizer build lacks. |
 
 Three of them were tried again at a load of about 90. The crashes of a large command and the migration still failed, after 152 s and 98 s, and the compressed history was stopped after 150 s.
+In a third run, at a load of 55 to 115, the compressed history passed in 208 s. The other two timed out as before, waiting for a replica and for the import. None produced a report.
 
 The checker of a slot's keys covers forks and slow replay instead, because its low thresholds send small values along those paths.
 
