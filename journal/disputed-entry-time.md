@@ -10,8 +10,16 @@ To the restore they looked like entries that a stall had delayed. With a smaller
 **Fix.** From cluster version 3 on, such an entry has a negated timestamp. The restore uses it only as a lower bound, and refuses a time that the entry may follow.
 A snapshot from that period gets the later clock's time, because an archive offers it for the times after its timestamp.
 
+**The same mistake elsewhere.** A primary without replicas was suspended for 4 s with its clocks, and stamped its first write afterwards 4 s early. Only its next samples show that.
+It now negates the timestamp of the first entry after its time has jumped ahead, and logs a digest if no other entry follows. The restore distrusts the second before such an entry.
+A primary that fails within that second leaves no such entry.
+
+**A wrong first version** also marked entries whose samples were merely old. A jump of the elapsed-time clock, or an isolation, would then have made a restore refuse times that have right timestamps.
+
 **Rejected without building it.** Dropping the restore's allowance of 60 s would refuse times after every stall, and still miss an error inside the window.
 
-**Tests.** `backup/disputed_time_restores_later_write` and `CutFinderTest.DisputedEntryIsUncertainUnlessBothClocksMakeItLate`.
+**Tests.** `backup/disputed_time_restores_later_write`, `backup/suspension_restores_later_write` and `CutFinderTest.DisputedEntryIsUncertainUnlessBothClocksMakeItLate`.
+
+**Before finalization** the bug remains, as `backup/unfinalized_cluster_restores_later_write` shows. An entry's header has no spare field, and a gateway of release 0.3 would compute lifetimes from a negated timestamp.
 
 **Cost.** A time within such a period needs `--allow-later-writes`, also if the earlier clock was the right one.

@@ -15,3 +15,6 @@ marks its cursors, and each side refuses the other's. Marking the cursors of the
 **Tests.** `tests/regression/documented/password_change_makes_scan_skip_keys.py` and `first_password_makes_scan_skip_keys.py`.
 
 **Cost.** Two entries in the map. A later password no longer changes the seed.
+
+**Before finalization** no fix is possible: a node of release 0.3 takes its seed from its own file, and accepts any cursor. That release requires the same file on all data nodes, and
+[the manual](../docs/operators/security.md) says to finalize before changing it.

@@ -23,3 +23,9 @@ The regression test `token_replay_bypasses_script_permissions`.
 
 A script's resend must come from the same user. Tokens from before cluster version 3 keep the old rule until they
 expire.
+
+## What remains
+
+A token of release 0.3 stores neither its user nor the keys that its script has read, so nothing tells its owner's resend from another user's.
+Refusing the resends of all users with key patterns would take the first reply from their own retries. Until finalization, a token must also stay valid on release 0.3 after a rollback,
+which rejects a fingerprint with the user. `guards/token_of_previous_release_reveals_reply` is an expected failure.

@@ -1,5 +1,6 @@
 #include "backup/replay_plan.h"
 
+#include <deque>
 #include <ranges>
 
 #include "backup/cut_finder.h"
@@ -59,13 +60,7 @@ Status check_coverage(ShardId shard, const LogCoverage& coverage) {
                     lost.first_lsn, lost.last_lsn, shard);
 }
 
-// CutFinder has ignored the timestamp of `entry`. One that precedes `window` slightly is still
-// right, because a stall or a partition delays an entry on its way to the log.
-bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
-  constexpr UnixMilliseconds kMaxDelayMs = 60'000;
-  if (!log::is_time_disputed(entry.header) &&
-      TimeRange{window.earliest - kMaxDelayMs, window.earliest}.contains(entry.header.timestamp))
-    return false;
+bool contains_write(const log::EntryView& entry) {
   bool has_write = false;
   entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
     record = shard::strip_forwarding_data(record);
@@ -74,7 +69,72 @@ bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
   return has_write;
 }
 
-// Reads only the objects whose windows contain `time`. Sets `plan.certain_until`.
+// CutFinder has ignored the timestamp of `entry`. One that precedes `window` slightly is still
+// right, because a stall or a partition delays an entry on its way to the log.
+bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
+  constexpr UnixMilliseconds kMaxDelayMs = 60'000;
+  if (!log::is_time_disputed(entry.header) &&
+      TimeRange{window.earliest - kMaxDelayMs, window.earliest}.contains(entry.header.timestamp))
+    return false;
+  return contains_write(entry);
+}
+
+// Finds the writes before a time that a primary may have stamped between its suspension and its
+// next clock samples. A disputed entry follows those.
+class SuspensionFinder {
+ public:
+  // That entry is written at most this long after them.
+  static constexpr UnixMilliseconds kMaxReportDelayMs = 2000;
+
+  explicit SuspensionFinder(UnixMilliseconds time) : time_(time) {}
+
+  void add_entry(const log::EntryView& entry) {
+    const UnixMilliseconds timestamp = log::get_entry_time(entry.header);
+    if (log::is_time_disputed(entry.header)) {
+      if (timestamp >= time_ && needs_more_entries()) first_write_time_ = write_times_.front();
+      write_times_.clear();
+      return;
+    }
+    while (!write_times_.empty() && write_times_.front() < timestamp - kMaxSampleDelayMs)
+      write_times_.pop_front();
+    if (timestamp < time_ && contains_write(entry)) write_times_.push_back(timestamp);
+  }
+
+  bool needs_more_entries() const { return !first_write_time_ && !write_times_.empty(); }
+  std::optional<UnixMilliseconds> get_first_write_time() const { return first_write_time_; }
+
+ private:
+  static constexpr UnixMilliseconds kMaxSampleDelayMs = 1000;
+
+  const UnixMilliseconds time_;
+  std::deque<UnixMilliseconds> write_times_;
+  std::optional<UnixMilliseconds> first_write_time_;
+};
+
+// Adds the entries after `read_lsn` that can report a suspension before it.
+Status add_later_entries(Archive& archive, const Catalog& catalog, const ReplayPlan& plan,
+                         Lsn read_lsn, SuspensionFinder& finder) {
+  std::optional<UnixMilliseconds> end_time;
+  for (const LogObject& object :
+       find_coverage(plan.objects, read_lsn - 1, plan.base.last_lsn).objects) {
+    const TimeRange window = object.get_window(catalog);
+    if (!end_time) end_time = window.latest + SuspensionFinder::kMaxReportDelayMs;
+    if (!finder.needs_more_entries() || window.earliest > *end_time) break;
+    const Lsn last_lsn = std::min(object.last_lsn, plan.base.last_lsn);
+    if (last_lsn <= read_lsn) continue;
+    Status status =
+        visit_entries(archive, plan.shard, plan.objects, std::exchange(read_lsn, last_lsn),
+                      last_lsn, [&](const log::EntryView& entry, const LogObject& /*object*/) {
+                        finder.add_entry(entry);
+                        return Status();
+                      });
+    // Damage after the time must not prevent the restore.
+    if (!status) return is_damage(status.error()) ? Status() : status;
+  }
+  return {};
+}
+
+// Reads the objects whose windows contain `time`, and few more. Sets `plan.certain_until`.
 Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& plan,
                          UnixMilliseconds time) {
   Lsn min_lsn = plan.base.get_lsn();
@@ -94,9 +154,11 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
     base_time = std::max(base_time, object.get_window(catalog).earliest);
   }
   CutFinder finder(time, min_lsn, base_time);
+  SuspensionFinder suspension_finder(time);
   KEELKV_RETURN_IF_ERROR(visit_entries(
       archive, plan.shard, plan.objects, min_lsn, max_lsn,
       [&](const log::EntryView& entry, const LogObject& object) {
+        suspension_finder.add_entry(entry);
         if (log::is_time_disputed(entry.header)) {
           finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
         } else {
@@ -105,15 +167,17 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
         }
         return Status();
       }));
+  KEELKV_RETURN_IF_ERROR(add_later_entries(archive, catalog, plan, max_lsn, suspension_finder));
+  plan.certain_until = suspension_finder.get_first_write_time();
   const CutFinder::Cut cut = finder.get_cut();
   if (cut.certain_lsn >= cut.lsn) return cut.lsn;
-  KEELKV_RETURN_IF_ERROR(
-      visit_entries(archive, plan.shard, plan.objects, cut.certain_lsn, cut.lsn,
-                    [&](const log::EntryView& entry, const LogObject& object) {
-                      if (may_have_later_write(entry, object.get_window(catalog)))
-                        plan.certain_until = cut.certain_until;
-                      return Status();
-                    }));
+  KEELKV_RETURN_IF_ERROR(visit_entries(
+      archive, plan.shard, plan.objects, cut.certain_lsn, cut.lsn,
+      [&](const log::EntryView& entry, const LogObject& object) {
+        if (may_have_later_write(entry, object.get_window(catalog)))
+          plan.certain_until = std::min(cut.certain_until, plan.certain_until.value_or(time));
+        return Status();
+      }));
   log_warning(
       "shard {}: the timestamps of lsn {} to {} do not show whether they precede {}; --time {} "
       "excludes them",

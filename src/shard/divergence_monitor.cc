@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/injection.h"
+#include "log/protocol/entry_time.h"
 #include "store/database.h"
 
 namespace keelkv::shard {
@@ -24,6 +25,12 @@ bool DivergenceMonitor::try_schedule_digest(Lsn last_lsn, MonotonicTime now) {
   last_digest_lsn_ = last_lsn + 1;
   next_digest_time_ = now + kDigestInterval;
   return true;
+}
+
+void DivergenceMonitor::record_clock_offset(std::int64_t offset_ms, MonotonicTime now) {
+  const std::int64_t jump_ms =
+      offset_ms - std::exchange(clock_offset_ms_, offset_ms).value_or(offset_ms);
+  if (jump_ms > log::kMaxUndisputedOffsetMs && now < next_digest_time_) last_digest_lsn_ = 0;
 }
 
 Status DivergenceMonitor::check_digest(std::string_view record, Epoch epoch, Lsn lsn,

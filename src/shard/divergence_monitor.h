@@ -36,6 +36,10 @@ class DivergenceMonitor {
   // Returns whether the primary should append a digest record after `last_lsn` now.
   bool try_schedule_digest(Lsn last_lsn, MonotonicTime now);
 
+  // `offset_ms` is the shard's time minus `now`. If it jumps soon after a digest, another one
+  // becomes due, whose entry tells a restore that the preceding timestamps may be early.
+  void record_clock_offset(std::int64_t offset_ms, MonotonicTime now);
+
   // Checks `record` on a replica whose state before it is `database`. After an error the copy must
   // be rebuilt.
   Status check_digest(std::string_view record, Epoch epoch, Lsn lsn,
@@ -59,6 +63,7 @@ class DivergenceMonitor {
  private:
   Lsn last_digest_lsn_ = 0;
   MonotonicTime next_digest_time_ = MonotonicTime::min();
+  std::optional<std::int64_t> clock_offset_ms_;
   Lsn checked_lsn_ = 0;
   Lsn mismatch_lsn_ = 0;
   Epoch diverged_epoch_ = 0;

@@ -10,6 +10,8 @@ void Maintenance::tick() {
     return;
   }
   if (context_.is_accepting_commands && !context_.session->is_backlog_full()) {
+    context_.divergence.record_clock_offset(
+        context_.read_unix_time() - (context_.now.time_since_epoch() / 1ms), context_.now);
     if (context_.divergence.try_schedule_digest(context_.session->get_last_lsn(), context_.now)) {
       const bool covers_order = context_.host.get_cluster_version() >= ClusterVersion::k3;
       context_.session->append(encode_digest_record(covers_order

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "log/protocol/entry_time.h"
 
 namespace keelkv::log {
 namespace {
@@ -36,9 +37,8 @@ std::optional<std::size_t> find_site_index(const Membership& membership, std::st
 
 }  // namespace
 
-Replicator::Replicator(ClientContext& context, const ShardClock& clock,
-                       const MemberTracker& members, ShardId shard_id, ProposerId proposer,
-                       Position commit)
+Replicator::Replicator(ClientContext& context, ShardClock& clock, const MemberTracker& members,
+                       ShardId shard_id, ProposerId proposer, Position commit)
     : context_(context),
       clock_(clock),
       members_(members),
@@ -93,8 +93,10 @@ void Replicator::seal_entry() {
   const MonotonicTime now = environment.get_time();
   const UnixMilliseconds wall_time = environment.get_unix_time();
   const ShardTime time = clock_.compute_time(now, wall_time);
+  // After a suspension of this machine, the first entries precede the samples that reveal it.
+  const bool has_jumped = clock_.detect_suspension(time, now, wall_time);
   const bool is_disputed = context_.get_cluster_version() >= ClusterVersion::k3 &&
-                           clock_.find_disputing_time(time, now, wall_time).has_value();
+                           (has_jumped || clock_.find_disputing_time(time, now, wall_time));
   buffer_.seal_entry(epoch_, is_disputed ? -time.now_ms : time.now_ms);
 }
 

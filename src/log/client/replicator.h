@@ -14,7 +14,7 @@ namespace keelkv::log {
 class Replicator {
  public:
   // `commit` is the end of the committed entries that the leader has applied.
-  Replicator(ClientContext& context, const ShardClock& clock, const MemberTracker& members,
+  Replicator(ClientContext& context, ShardClock& clock, const MemberTracker& members,
              ShardId shard_id, ProposerId proposer, Position commit);
 
   const EntryBuffer& get_buffer() const { return buffer_; }
@@ -134,7 +134,7 @@ class Replicator {
   bool advance_commit();
 
   ClientContext& context_;
-  const ShardClock& clock_;
+  ShardClock& clock_;
   const MemberTracker& members_;
   const ShardId shard_id_;
   const ProposerId proposer_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/injection.h"
+#include "log/protocol/entry_time.h"
 
 namespace keelkv::log {
 namespace {
@@ -17,8 +18,6 @@ constexpr std::int64_t kToleranceMs = 2;
 // The later of two clocks counts only if they differ by at most this. It bounds the time by which a
 // wrong clock extends a lifetime.
 constexpr std::int64_t kMaxUnsettledOffsetMs = 1000;
-// A restore treats clocks that differ by at most this as right.
-constexpr std::int64_t kMaxUndisputedOffsetMs = 250;
 // A primary has been replaced this long after its lease has ended.
 constexpr Duration kMaxElectionDuration = 700ms;
 
@@ -169,14 +168,25 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
 std::optional<UnixMilliseconds> ShardClock::find_disputing_time(const ShardTime& time,
                                                                 MonotonicTime now,
                                                                 UnixMilliseconds wall_time) const {
-  if (time.is_known) return std::nullopt;
-  Votes votes = collect_votes(now - kMaxSampleAge);
-  if (votes.empty()) votes = collect_votes(MonotonicTime::min());
-  SecondLatest lower_bound;
-  for (const WallClockSample* vote : votes) lower_bound.add_time(vote->get_lower_bound(now));
-  const UnixMilliseconds later_time = std::max(wall_time, lower_bound.get_time());
+  if (time.is_known || !has_recent_quorum(now)) return std::nullopt;
+  const Votes votes = collect_votes(now - kMaxSampleAge);
+  if (votes.size() != 1) return std::nullopt;
+  const UnixMilliseconds later_time = std::max(wall_time, votes.front()->get_lower_bound(now));
   return later_time > time.now_ms + kMaxUndisputedOffsetMs ? std::optional(later_time)
                                                            : std::nullopt;
+}
+
+bool ShardClock::detect_suspension(const ShardTime& time, MonotonicTime now,
+                                   UnixMilliseconds wall_time) {
+  // A primary that has written since its suspension logs a digest sooner than this.
+  constexpr std::int64_t kMaxReadingAgeMs = 5000;
+  const std::optional<Reading> previous =
+      std::exchange(previous_reading_, Reading{time.now_ms, now, wall_time});
+  if (!previous) return false;
+  const std::int64_t local_ms =
+      std::max((now - previous->elapsed_time) / 1ms, wall_time - previous->wall_time);
+  return local_ms < kMaxReadingAgeMs &&
+         time.now_ms - previous->shard_time > local_ms + kMaxUndisputedOffsetMs;
 }
 
 std::optional<ShardClock::Offsets> ShardClock::compute_offsets(MonotonicTime now,

@@ -69,11 +69,19 @@ class ShardClock {
   // the earlier one. This returns the later one, or nothing if there is no such disagreement.
   std::optional<UnixMilliseconds> find_disputing_time(const ShardTime& time, MonotonicTime now,
                                                       UnixMilliseconds wall_time) const;
+  // Returns whether both local clocks have fallen behind `time` since a recent previous call.
+  bool detect_suspension(const ShardTime& time, MonotonicTime now, UnixMilliseconds wall_time);
   // Returns nothing with fewer than three clocks, which cannot tell which one is wrong.
   std::optional<Offsets> compute_offsets(MonotonicTime now, UnixMilliseconds wall_time) const;
 
  private:
   using Votes = boost::container::static_vector<const WallClockSample*, kMemberCount>;
+
+  struct Reading {
+    UnixMilliseconds shard_time = 0;
+    MonotonicTime elapsed_time;
+    UnixMilliseconds wall_time = 0;
+  };
 
   Votes collect_votes(MonotonicTime min_request_time) const;
   bool is_only_machine() const;
@@ -81,6 +89,7 @@ class ShardClock {
 
   const MachineId local_machine_id_;
   std::array<std::optional<WallClockSample>, kMemberCount> samples_;
+  std::optional<Reading> previous_reading_;
   MonotonicTime third_clock_deadline_ = MonotonicTime::min();
 };
 

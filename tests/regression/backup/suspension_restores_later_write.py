@@ -1,0 +1,52 @@
+"""A restore has no write that was sent after its time, also if the primary's clocks had stopped.
+
+1. A key is archived, and the replicas stop, so that no failover follows.
+2. The primary is paused for 2 s, and its clocks stop. In the control, they keep running.
+3. A client sends a deletion of the key just before the primary resumes.
+4. A restore to the time before the deletion must have the key, or name an earlier time that has it.
+"""
+
+import os
+import signal
+import time
+
+from regression.backup.backup_helpers import Archive, format_time, mark_time
+from regression.backup.disputed_time import check_key_is_restorable
+from regression.documented.cluster_helpers import DATA_NODES, Clocks, SmallCluster, call_checked
+from regression.scenario import IS_CONTROL, Connection, Router, poll_until, run_main
+
+
+def main():
+    with Clocks() as clocks, SmallCluster(1, "log.lease_duration=1s") as cluster, Archive(
+        cluster
+    ) as archive:
+        primary = cluster.get_primary()
+        node_name = primary["node"]
+        cluster.run_local("kill", *[name for name in DATA_NODES if name != node_name])
+        call_checked(Router([primary["address"]]), "SET", "key", 1)
+        connection = Connection(primary["address"], 30)
+        call_checked(connection, "PING")
+        archive.run_backup_once()
+        # A restore distrusts the timestamps of the last second before a suspension.
+        time.sleep(1.5)
+        stopped_nodes = [] if IS_CONTROL else [node_name]
+        pid = cluster.get_pid(node_name)
+        os.kill(pid, signal.SIGSTOP)
+        clocks.stop_clocks(*stopped_nodes)
+        time.sleep(2)
+        restore_time = format_time(mark_time())
+        connection.send("DEL", "key")
+        clocks.resume_clocks(*stopped_nodes)
+        os.kill(pid, signal.SIGCONT)
+        print("DEL got", connection.receive())
+
+        def check_archive():
+            archive.run_backup_once()
+            return check_key_is_restorable(archive, restore_time)
+
+        # The primary reports the suspension in its next entry.
+        poll_until(lambda: check_archive()[0], 20)
+        return check_archive()
+
+
+run_main(main)
