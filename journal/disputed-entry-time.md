@@ -16,6 +16,8 @@ A primary that fails within that second leaves no such entry.
 
 **A wrong first version** also marked entries whose samples were merely old. A jump of the elapsed-time clock, or an isolation, would then have made a restore refuse times that have right timestamps.
 
+An independent model reviewer found that the refusal printed a time inside the same period, which was refused too (`backup/suggested_restore_time_is_refused`). The tool now searches back until every shard is certain.
+
 **Rejected without building it.** Dropping the restore's allowance of 60 s would refuse times after every stall, and still miss an error inside the window.
 
 **Tests.** `backup/disputed_time_restores_later_write`, `backup/suspension_restores_later_write` and `CutFinderTest.DisputedEntryIsUncertainUnlessBothClocksMakeItLate`.

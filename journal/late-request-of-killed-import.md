@@ -17,6 +17,9 @@ Every write that follows the tool's exit also follows the `WATCH`, so no clock i
 
 A late request can still apply to a key that nobody has changed, as any write of unknown outcome can.
 
+**A wrong first version** omitted the key from the copy of a request that runs on another thread, so a slow request that had waited ran unchecked. An independent model reviewer showed that with `store/ifwatched_ignored_by_request_that_waited`.
+
 **Tests.** `tests/integration/test_killed_transfers.py`, for each kind of request of both tools.
 
 **Cost.** One `WATCH` for each key, and one round trip for each batch. The user needs `+watch +unwatch`. The tool fails if a key is written during every attempt for 60 s.
+An independent model reviewer reached that with 70 writes a second and a tool 20 ms away, but not with 480 on loopback. An unconditional last attempt would bring the bug back for such keys.

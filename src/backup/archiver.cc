@@ -205,12 +205,35 @@ void Archiver::wait_for_background_work() const {
   verification_.wait_until_finished();
 }
 
+void Archiver::send_initial_hold() {
+  if (options_.releases_trim_hold || initial_hold_ != InitialHold::kUnsent) return;
+  initial_hold_ = InitialHold::kSent;
+  const log::HoldTrimming hold{.reader_id = id_};
+  send_trim_hold(log_nodes_, options_.log_nodes, hold);
+  const std::lock_guard lock(hold_mutex_);
+  trim_hold_ = hold;
+  holding_nodes_ = options_.log_nodes;
+}
+
+void Archiver::end_initial_hold(bool has_catalog) {
+  if (std::exchange(initial_hold_, InitialHold::kEnded) != InitialHold::kSent || has_catalog)
+    return;
+  {
+    const std::lock_guard lock(hold_mutex_);
+    trim_hold_.reset();
+  }
+  send_trim_hold(log_nodes_, options_.log_nodes, {.reader_id = id_, .is_released = true});
+}
+
 // Writing to an archive that was moved or replaced would claim objects that it does not have.
 Status Archiver::check_stored_catalog() {
+  send_initial_hold();
   // A location that was empty may be a file system that is mounted later.
   const bool is_first_read = durable_catalog_.cluster_id.empty();
   const Result<Catalog> stored =
       is_first_read ? read_verified_catalog(archive_) : archive_.read_catalog();
+  if (stored || stored.error().code != ErrorCode::kUnavailable)
+    end_initial_hold(stored.has_value());
   if (!stored && stored.error().code == ErrorCode::kCorruption && durable_catalog_.writer_id != 0) {
     log_warning("{}; it will be rewritten", stored.error().message);
     return {};

@@ -61,6 +61,8 @@ class Archiver {
     UnixMilliseconds creation_time = 0;
   };
 
+  void send_initial_hold();
+  void end_initial_hold(bool has_catalog);
   Status check_stored_catalog();
   Status report_other_writer(const Catalog& stored);
   Status begin_archive(UnixMilliseconds now);
@@ -95,6 +97,8 @@ class Archiver {
   } other_catalog_;
   bool is_cluster_identified_ = false;  // The cluster is known to be the archive's.
   bool is_archive_writable_ = false;
+  // Until the archive first answers, every log is held, because an earlier hold may expire.
+  enum class InitialHold : std::uint8_t { kUnsent, kSent, kEnded } initial_hold_{};
   // The mutex guards the next four members: the last hold and its cluster, and the log nodes that
   // the last round and the last renewal have found.
   std::mutex hold_mutex_;

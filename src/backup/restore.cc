@@ -69,6 +69,22 @@ Result<UnixMilliseconds> choose_time(const Catalog& catalog,
                             format_timestamp(range->earliest)));
 }
 
+// Returns the latest time up to `time` at which no shard has a write that may be later, or the
+// first time that cannot be examined.
+UnixMilliseconds find_certain_time(Archive& archive, const Catalog& catalog,
+                                   UnixMilliseconds time) {
+  for (UnixMilliseconds previous_time = time + 1; time < previous_time;) {
+    previous_time = time;
+    for (const auto& [id, shard] : catalog.shards) {
+      if (!shard.exists_at(time)) continue;
+      const Result<ReplayPlan> plan = plan_replay(archive, catalog, id, time);
+      if (!plan) return time;
+      time = std::min(time, plan->certain_until.value_or(time));
+    }
+  }
+  return time;
+}
+
 // Each shard is cut by its own timestamps, so a slot that was moving can appear to have two owners
 // or none. The first pass restores the served slots, and the later passes look for the others.
 class Restore {
@@ -107,10 +123,11 @@ class Restore {
                               plan_replay(archive_, catalog, id, summary_.time));
       const std::optional<UnixMilliseconds> certain_until = plans_.back().certain_until;
       if (!certain_until || !options_.time || options_.allows_later_writes) continue;
+      const UnixMilliseconds certain_time = find_certain_time(archive_, catalog, *certain_until);
       return make_error(ErrorCode::kInvalidArgument,
                         "shard {} has writes with wrong timestamps, which may be later than {}; "
                         "exclude them with --time {}, or include them with --allow-later-writes",
-                        id, format_timestamp(summary_.time), format_timestamp(*certain_until));
+                        id, format_timestamp(summary_.time), format_timestamp(certain_time));
     }
     return {};
   }

@@ -270,8 +270,9 @@ std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Req
   }
   for (const std::size_t index : refused_indexes) {
     replies[index] = make_error(ErrorCode::kTimeout,
-                                "another client wrote it during every attempt for {} s; stop that "
-                                "client, and repeat the command",
+                                "another client wrote key {:?} during every attempt for {} s; stop "
+                                "that client, and repeat the command",
+                                requests[index].watched_key.value_or("").substr(0, 200),
                                 to_seconds(options_.timeout));
   }
   return replies;

@@ -19,10 +19,12 @@ class OwnedRequest {
     if (request.token == nullptr) return;
     token_name_ = request.token->name;
     user_name_ = request.token->user_name;
+    watched_key_ = request.token->watched_key;
     token_ = {.name = token_name_,
               .lifetime_seconds = request.token->lifetime_seconds,
               .cluster_version = request.token->cluster_version,
               .stores_reply = request.token->stores_reply,
+              .watched_key = watched_key_,
               .user_name = user_name_};
     request_.token = &token_;
   }
@@ -36,6 +38,7 @@ class OwnedRequest {
   const std::shared_ptr<const CommandQueue> queue_;
   std::string token_name_;
   std::string user_name_;
+  std::optional<std::string> watched_key_;
   TokenRequest token_;
   AtomicRequest request_;
 };
