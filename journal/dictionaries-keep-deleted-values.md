@@ -18,6 +18,8 @@ an idle shard grew from 23 to 129 MB, and writes got `OOM`. `CompressionTest.Eac
 | Train only on fragments that many keys share | All of those keys can be deleted too, and existing dictionaries would stay. |
 
 **What remains.** A fragment stays for up to 7 days, plus the time of the replacement. It stays longer above 92% of `max_memory`, or if the successor compresses much worse.
+A key that is compressed with a dictionary needs its bytes, so a deletion could remove them at once only by compressing all those keys again. The log and the archive keep whole deleted values too,
+and no document promises their erasure. [The manual](../docs/operators/compression.md) states the limit.
 
 **Tests.** `test_deleted_value_leaves_the_dictionaries` and `CompressionTest.ExpiredDictionaryIsReplacedWithoutLosingAWriteOrTheGain`.
 

@@ -10,7 +10,9 @@
 after, so a misplaced element shows too. From cluster version 3 on, digest records and slot moves add these sums. A receiver accepts the digest with or without them, so nodes
 need not learn of the new version at the same LSN. No other part of the state is missing from the digest: a score of -0 is stored as 0.
 
-**Not built.** A polynomial hash over the positions would distinguish all orders. But `LINSERT` and `LREM` would then rehash half of the list, also on replicas, for which they are now cheap.
+**A failed attempt** used a polynomial hash over the positions, which does not depend on pairs. An insertion or removal shifts the other positions, so it rehashed the shorter side of the list.
+`LREM` logs one removal for each run of matches, and became quadratic. Removing every second of 20,000 elements took 6.4 s instead of 23 ms, on a busy machine. With 200,000 elements there was no reply
+in 70 s, instead of 0.3 s. One ordinary command would stall its key for minutes, which is worse than a blind spot that needs another bug. Avoiding that needs partial sums inside the list's container, which was not built.
 
 **What remains.** Orders with the same pairs, which need repeated elements, have the same digest. An element above 4 KiB counts with its size and ends only. A snapshot stores the digest without the order,
 because its verifier sees a large list's elements out of order, in constant memory.

@@ -18,4 +18,8 @@
 
 The second argument is **refuted** for the timeout of 60 s. `LogCatalog::should_delay_trim` already ignores every hold when space is low, so the disk does not depend on that timeout.
 A hold could last until then, and a backup that is down for minutes would leave no gap on a disk with room. It would have to belong to the archive instead of the process,
-survive a log node's restart, and be released when the archive is retired. That has not been tried. Only the gap after the disk runs short is unavoidable, given that no write waits for the backup.
+survive a log node's restart, and be released when the archive is retired. Only the gap after the disk runs short is unavoidable, given that no write waits for the backup.
+
+**A failed attempt** let a hold last 24 hours. A log node cannot tell a backup that is down from one that was stopped for good. After such a stop, `cluster snapshot` timed out, where it succeeds after 60 s
+today and in release 0.3. The logs would also grow until their disks are low, and the controller takes no further snapshot of an untrimmed log. So it needs a command that retires an archive, which no existing procedure runs.
+The 60 s stay, as the manual states. No time in such a gap was ever reported as restorable.

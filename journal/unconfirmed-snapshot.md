@@ -28,6 +28,7 @@ rebuilt, which cancels the snapshot. It publishes only after its commit LSN has 
 ## What remains
 
 If no other reachable copy is at the replica's LSN, no second digest exists, and refusing the snapshot would stop the shard for good or lose those records.
+A shard whose only running copy is its primary has the same limit, which the manual states. Harm needs a second bug, which makes a copy diverge; none is known.
 A copy of release 0.3 reports no digest, and a status that is more than 2 s late misses the vote. [digest-ignores-list-order.md](digest-ignores-list-order.md) has the limits of the digest itself.
 
 ## Tests
