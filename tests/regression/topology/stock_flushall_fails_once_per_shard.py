@@ -5,33 +5,12 @@
 3. Expected: at most one attempt fails.
 """
 
-import logging
-import time
-
-import redis
-
-from regression.scenario import IS_CONTROL, run_main
-from regression.topology.deployment import Deployment
+from regression.scenario import run_main
+from regression.topology.stock_flushall import flush_after_resharding
 
 
 def main():
-    logging.disable()
-    with Deployment(6) as cluster:
-        client = redis.RedisCluster(host="127.0.0.1", port=7000)
-        for index in range(300):
-            client.set(f"key:{index}", 1)
-        if not IS_CONTROL:
-            cluster.run_command("reshard", "--shards", 7)
-        time.sleep(6)
-        failure_count = 0
-        for _ in range(12):
-            client.nodes_manager.initialize()
-            try:
-                client.flushall()
-                break
-            except redis.ResponseError:
-                failure_count += 1
-        return failure_count <= 1, f"expected at most 1 failed flushall(), got {failure_count}"
+    return flush_after_resharding(flushes_before=False)
 
 
 run_main(main)
