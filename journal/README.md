@@ -241,6 +241,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [late-import-requests.md](late-import-requests.md): A late request of a finished import overwrote newer writes.
 - [late-memory-pressure.md](late-memory-pressure.md): Expansions waited for a measurement to raise the memory pressure.
 - [late-request-of-killed-import.md](late-request-of-killed-import.md): A late request of a killed import overwrote newer writes.
+- [leader-waits-for-unverified-refill.md](leader-waits-for-unverified-refill.md): A leader without a quorum prevented a forced recovery.
 - [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
 - [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.
 - [migration-abort-status.md](migration-abort-status.md): The import exited with 0 after an abort.
@@ -267,8 +268,10 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [publish-fan-out.md](publish-fan-out.md): Bug: one message to many subscribers exceeded the memory limit.
 - [quadratic-pattern-matching.md](quadratic-pattern-matching.md): Bug: a pattern of a subscription or an ACL rule stalled its worker.
 - [quarantine-deletes-unreplicated-prefix.md](quarantine-deletes-unreplicated-prefix.md): A returning member deleted the second copy of a recovered log.
+- [rate-limit-starves-snapshot-load.md](rate-limit-starves-snapshot-load.md): A low rebuild rate made snapshot loads fail.
 - [read-older-than-event.md](read-older-than-event.md): Bug: a READONLY read was older than a keyspace event.
 - [rebalance-before-handovers.md](rebalance-before-handovers.md): `rebalance` returned before the primaries moved.
+- [recovered-map-deletes-refilled-shard.md](recovered-map-deletes-refilled-shard.md): A recovered map deleted a shard that had been refilled.
 - [recovered-map-has-other-shards.md](recovered-map-has-other-shards.md): A recovered map lacked an added shard, or listed a removed one.
 - [recovered-source-serves-early.md](recovered-source-serves-early.md): A recovered shard served moved slots while their owner was loading.
 - [redirected-tracking-loses-read.md](redirected-tracking-loses-read.md): A read of a client that tracks with REDIRECT lost its registration.

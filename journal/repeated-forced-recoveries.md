@@ -28,6 +28,9 @@ members may have stored its epochs and commits, and an outdated status could mak
 The simulator found two mistakes in the first version. A copy that had read the discarded branch never campaigned, because both members refused its feed as too new; it now rebuilds.
 And a leader waited for the outvoted node in order to verify a restarted member.
 
+A replica of the discarded branch also won, if its member stopped again and the operator forced a recovery. A copy now compares the last status of an unreachable member too,
+and the command refuses to save it: `replica_of_discarded_recovery_is_saved`.
+
 ## Tests
 
 `tests/simulation/recovery_conflict_test.cc` has four deliberate bugs and a run with random faults. `ForcedRecovery.OutranksRepeatedRecoveriesOfMissingMember` covers the first rule.

@@ -243,6 +243,12 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
                       copy->node);
   }
   if (id != kSystemShardId) KEELKV_RETURN_IF_ERROR(check_slot_recipients(node.get_map(), view, id));
+  if (std::ranges::any_of(copy->status->log_members, &log::MemberStatus::has_conflicting_log)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "shard {} was not recovered: its members follow separate forced recoveries; "
+                      "see `keelkv cluster status`",
+                      call.arguments[0]);
+  }
   KEELKV_ASSIGN_OR_RETURN(const bool is_stuck, check_unreadable_members(*copy->status, call));
   // A forced election adopts the most recent log or snapshot, and every copy beyond it rebuilds.
   const std::optional<LocatedCopy> replica = view.find_unsaved_replica(id);

@@ -215,6 +215,27 @@ TEST_P(ForcedRecovery, DivergedMemberOfQuorumQuarantinesWholeLog) {
   end_interruption_of_recovery();
 }
 
+TEST_P(ForcedRecovery, IsPossibleIfRefillingMemberCannotBeVerified) {
+  start_with_bug("bug_wait_for_unverified_refill", {.client = {.lease_duration = 1s}});
+  for (const char* name : {"log-a1", "log-c1"}) cluster_->get_network().cut_path(name, "log-b1");
+  get_log_node(kSiteB).wipe_disk();
+  get_log_node(kSiteB).start();
+  run_for(1s);
+  application_->set_workload_running(false);
+  run_for(100ms);
+  get_log_node(kSiteB).pause_for(5s);
+  cluster_->set_site_isolated("c", true);
+  run_for(2s);
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteB).start();
+  run_for(10s);
+  require(get_leader_name().empty(), "the leader steps down");
+  for (const char* name : {"log-a1", "log-c1"})
+    cluster_->get_network().restore_path(name, "log-b1");
+  application_->set_workload_running(true);
+  cluster_->set_site_isolated("c", false);
+}
+
 // Log-a1 would be a sole source, but its restart was not observed. The other members are empty.
 TEST_P(ForcedRecovery, ReplacesElectionWithUnverifiedSoleSource) {
   start_with_bug("bug_verify_with_excluded_member");

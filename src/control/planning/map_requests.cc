@@ -123,6 +123,7 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardC
   KEELKV_RETURN_IF_ERROR(set_target_shard_count(editor, request.shard_count));
   const ClusterMap& map = editor.get_map();
   if (request.shard_count <= map.shards.size()) return {};
+  KEELKV_RETURN_IF_ERROR(check_unreported_logs(map, view));
   if (const std::set<ShardId> ids = list_unknown_logs(map, view); !ids.empty()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "a new shard would reuse log {}, which the cluster map does not know; see "

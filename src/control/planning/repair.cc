@@ -4,6 +4,7 @@
 
 #include "control/data_node_sets.h"
 #include "control/planning/placement.h"
+#include "control/planning/slot_repair.h"
 
 namespace keelkv::control {
 namespace {
@@ -41,6 +42,8 @@ class RepairPlanner {
 
   // Creating a log needs all of its nodes, and only its primary can replace a member.
   void replace_uncreated_shards() {
+    // A recovered map may have lost the shard's activation, and the moves to it.
+    if (has_unverified_slots(map_)) return;
     std::vector<ShardId> ids;
     for (const auto& [id, shard] : map_.shards) {
       if (shard.state == ShardState::kCreating &&

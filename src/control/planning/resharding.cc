@@ -183,7 +183,10 @@ void delete_empty_shards(MapEditor& editor, const ClusterView& view) {
     const bool is_surplus = index++ >= map.cluster.target_shard_count;
     // After a forced recovery, a shard can own slots that the map does not show yet.
     const std::optional<LocatedCopy> primary = view.find_primary(id);
-    const bool is_empty = shard.slots.empty() && (!primary || primary->status->owned_slots.empty());
+    const bool is_unverified = has_unverified_slots(map) && shard.state == ShardState::kActive &&
+                               !is_log_deleted(map, view, id);
+    const bool is_empty =
+        shard.slots.empty() && (primary ? primary->status->owned_slots.empty() : !is_unverified);
     if (is_surplus && is_empty && !moving_shards.contains(id)) empty_shards.push_back(id);
   }
   for (const ShardId id : empty_shards) {
@@ -191,6 +194,8 @@ void delete_empty_shards(MapEditor& editor, const ClusterView& view) {
     if (primary && !primary->status->log_lineage.empty()) {
       editor.apply_change(SharedEntry{SharedTableId::kSettings, make_lineage_key(id),
                                       primary->status->log_lineage});
+    } else if (!primary && has_unverified_slots(map)) {
+      editor.apply_change(make_abandoned_lineage_entry(id));
     }
     editor.apply_change(EraseShard{id});
     editor.set_rebalancing(true);

@@ -12,6 +12,7 @@ namespace {
 // The reports of all primaries show a change of the map well within this time.
 constexpr Duration kReportDelay = 2s;
 constexpr std::string_view kUnverifiedSlotsKey = "unverified-slots";
+constexpr std::string_view kUnverifiedLogsKey = "unverified-logs";
 
 using Primaries = std::map<ShardId, LocatedCopy>;
 
@@ -84,6 +85,26 @@ std::map<ShardId, SlotSet> assign_slots(const ClusterMap& map, const Primaries& 
   for (const auto& [move_id, id] : order) assign(id, get_owned_slots(id));
   for (const auto& [id, shard] : map.shards) assign(id, make_slot_set(shard.slots));
   return assignment;
+}
+
+const NodeRecord* find_unavailable_log_node(const ClusterMap& map, const ClusterView& view) {
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role == config::NodeRole::kLog && !view.is_available(name)) return &node;
+  }
+  return nullptr;
+}
+
+// Marks a recovered map until every log node has reported its logs, and none of them is unknown.
+void update_unverified_logs(MapEditor& editor, const ClusterView& view) {
+  const ClusterMap& map = editor.get_map();
+  const bool is_marked = map.settings.contains(kUnverifiedLogsKey);
+  if (!is_marked && !has_unverified_slots(map)) return;
+  const bool needs_mark =
+      find_unavailable_log_node(map, view) != nullptr || !list_unknown_logs(map, view).empty();
+  if (needs_mark == is_marked) return;
+  SharedEntry entry{SharedTableId::kSettings, std::string(kUnverifiedLogsKey), std::nullopt};
+  if (needs_mark) entry.value = "1";
+  editor.apply_change(entry);
 }
 
 }  // namespace
@@ -166,10 +187,19 @@ Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, Sha
   return {};
 }
 
+Status check_unreported_logs(const ClusterMap& map, const ClusterView& view) {
+  const NodeRecord* node = find_unavailable_log_node(map, view);
+  if (node == nullptr || (!has_unverified_slots(map) && !map.settings.contains(kUnverifiedLogsKey)))
+    return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "a new shard could reuse the ID of one that a forced recovery has lost; start "
+                    "or remove log node {}",
+                    node->name);
+}
+
 SlotSet list_unverified_slots(const ClusterMap& map, const ClusterView& view) {
   const auto is_awaited = [&](const auto& entry) {
-    return entry.second.state == ShardState::kActive && !view.find_primary(entry.first) &&
-           !is_log_deleted(map, view, entry.first);
+    return !view.find_primary(entry.first) && !is_log_deleted(map, view, entry.first);
   };
   if (has_unverified_slots(map) && std::ranges::any_of(map.shards, is_awaited)) return ~SlotSet();
   const auto is_loading = [](const LocatedCopy& copy) {
@@ -233,9 +263,9 @@ Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
 
 void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input) {
   const ClusterMap& map = editor.get_map();
+  update_unverified_logs(editor, input.view);
   const auto has_reported = [&input](const auto& entry) {
-    return entry.second.state != ShardState::kActive ||
-           input.view.find_primary(entry.first).has_value();
+    return input.view.find_primary(entry.first).has_value();
   };
   if (has_unverified_slots(map) && std::ranges::all_of(map.shards, has_reported) &&
       !has_unknown_moves(map, input.view)) {

@@ -27,6 +27,8 @@ bool has_unverified_slots(const ClusterMap& map);
 // cannot report now. The repair would later delete what clients have written to them. It also fails
 // while a log is unknown, because the keys of that shard would read as missing.
 Status check_slot_recipients(const ClusterMap& map, const ClusterView& view, ShardId id);
+// Fails if a log node that has been down since a forced recovery of `map` may store an unknown log.
+Status check_unreported_logs(const ClusterMap& map, const ClusterView& view);
 // Returns the slots that a shard must not serve if it was ever recovered by force, because a shard
 // that has yet to report may have taken them.
 SlotSet list_unverified_slots(const ClusterMap& map, const ClusterView& view);

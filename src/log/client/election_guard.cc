@@ -62,6 +62,17 @@ bool ElectionGuard::is_outvoted_commit(Position commit) const {
          });
 }
 
+void ElectionGuard::mark_conflicting_source(Position applied,
+                                            std::vector<MemberStatus>& members) const {
+  if (members.empty() || members_.get_conflict() ||
+      applied.epoch <= find_latest_end(*members_.get_membership(), members_.get_reports()).epoch) {
+    return;
+  }
+  const std::optional<RecoveryConflict> conflict = members_.find_conflict_with_previous_statuses();
+  for (MemberStatus& member : members)
+    member.has_conflicting_log = conflict && conflict->node_names.contains(member.node.name);
+}
+
 void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) const {
   input.missing_commit = loss_.missing;
   input.exclusion = find_inherited_exclusion(input.membership, input.reports);

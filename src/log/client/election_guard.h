@@ -31,6 +31,10 @@ class ElectionGuard {
   // Returns true if `commit` belongs to a branch of the log that two members have outvoted.
   bool is_outvoted_commit(Position commit) const;
 
+  // Marks the member of a conflicting branch from which the copy may have read `applied`, even if
+  // that member is unreachable now.
+  void mark_conflicting_source(Position applied, std::vector<MemberStatus>& members) const;
+
   // Sets the fields of `input` that restrict an election beyond the quorum rules.
   void restrict_election(ElectionInput& input, MonotonicTime now) const;
   // Returns when the restrictions next change by themselves, or MonotonicTime::max().

@@ -129,6 +129,8 @@ void MemberTracker::handle_connection_change(ConnectionId connection) {
 void MemberTracker::invalidate_status(ConnectionId connection) {
   Peer* peer = find_peer(connection);
   if (peer == nullptr) return;
+  if (peer->status || peer->conflicting_status)
+    peer->previous_status = peer->status ? peer->status : peer->conflicting_status;
   peer->status.reset();
   peer->withheld_status.reset();
   peer->conflicting_status.reset();
@@ -217,6 +219,15 @@ MemberReports MemberTracker::get_reports() const {
 bool MemberTracker::is_outvoted(std::string_view node_name) const {
   return conflict_ && conflict_->outcome == RecoveryConflict::Outcome::kOutvoted &&
          conflict_->node_names.contains(node_name);
+}
+
+std::optional<RecoveryConflict> MemberTracker::find_conflict_with_previous_statuses() const {
+  std::vector<NodeReport> reports;
+  for (const Peer& peer : peers_) {
+    const std::optional<LogStatus>& status = peer.status ? peer.status : peer.previous_status;
+    if (status && status->exists) reports.push_back({peer.node.name, &*status, peer.node.site});
+  }
+  return find_recovery_conflict(reports);
 }
 
 MemberReports MemberTracker::get_predecessor_reports(const Membership& membership) const {
@@ -338,8 +349,14 @@ bool MemberTracker::verify_members(Epoch epoch) {
     const Member& member = (*membership_)[index];
     Peer& peer = get_peer(member);
     peer.is_verified |= !is_pending[index];
-    can_continue &= peer.is_verified || !is_unverified[index] ||
-                    get_member_health(member, reports[index]) != MemberHealth::kVoting;
+    // A reconfiguration verifies a non-voting member, but none is due for one that was refilling.
+    const AcceptorState& state = reports[index]->state;
+    const bool was_refilling = reports[index]->incarnation == member.incarnation &&
+                               state.followed_epoch == epoch && state.promised_epoch == epoch &&
+                               !reach_injection_point("bug_wait_for_unverified_refill");
+    can_continue &=
+        peer.is_verified || !is_unverified[index] ||
+        (get_member_health(member, reports[index]) != MemberHealth::kVoting && !was_refilling);
   }
   return can_continue || reach_injection_point("bug_lead_unverified_member");
 }

@@ -23,6 +23,7 @@ class MemberTracker {
     std::optional<LogStatus> withheld_status;
     // This replaces `status` while two members follow a forced recovery that the node outranks.
     std::optional<LogStatus> conflicting_status;
+    std::optional<LogStatus> previous_status;  // This is the last one that was invalidated.
     bool is_watch_due = true;
     SyncMark sync_mark;  // This comes from the latest status. It outlasts the connection.
     // The copy has seen the node follow a leader, and has lost no connection to it since, except
@@ -107,6 +108,8 @@ class MemberTracker {
   // Returns the Prepare::elected_epoch that belongs to get_membership().
   Epoch get_elected_epoch() const { return elected_epoch_; }
   const std::optional<RecoveryConflict>& get_conflict() const { return conflict_; }
+  // Also considers what the unreachable nodes have reported last.
+  std::optional<RecoveryConflict> find_conflict_with_previous_statuses() const;
   bool is_outvoted(std::string_view node_name) const;
   MemberReports get_predecessor_reports(const Membership& membership) const;
   const Peer* find_peer(std::string_view node_name) const;
@@ -129,8 +132,8 @@ class MemberTracker {
   bool is_awaiting_verification(ConnectionId connection) const;
   // Verifies the nodes that have been connected since `start_time`, when the election began.
   void record_won_election(MonotonicTime start_time);
-  // Verifies members for the leader of `epoch`. Returns false if a voting member cannot be verified
-  // until an unreachable one returns.
+  // Verifies members for the leader of `epoch`. Returns false if a voting or refilling member
+  // cannot be verified until an unreachable one returns.
   bool verify_members(Epoch epoch);
   bool has_verified_quorum() const;
 

@@ -55,8 +55,11 @@ Result<SnapshotIndex> BulkSession::handle_request(const OpenSnapshot& request) {
   open_shard_ = request.shard;
   KEELKV_ASSIGN_OR_RETURN(open_snapshot_,
                           resources_.catalog.open_snapshot(request.shard, request.index_checksum));
-  auto reader = SnapshotFileReader::open(*resources_.rebuild_files, open_shard_, *open_snapshot_);
+  // The index must not queue behind rate-limited sections, because this request has a short
+  // timeout.
+  auto reader = SnapshotFileReader::open(resources_.file_system, open_shard_, *open_snapshot_);
   if (!reader) return report_read_error(reader.error());
+  KEELKV_RETURN_IF_ERROR(reader->reopen_file(*resources_.rebuild_files));
   reader_ = *std::move(reader);
   return reader_->get_index();
 }

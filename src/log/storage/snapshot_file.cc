@@ -63,6 +63,11 @@ Result<SnapshotFileReader> SnapshotFileReader::open(FileSystem& file_system, Sha
   return reader;
 }
 
+Status SnapshotFileReader::reopen_file(FileSystem& file_system) {
+  KEELKV_ASSIGN_OR_RETURN(file_, file_system.open_file(name_, {.direct = true}));
+  return {};
+}
+
 Result<std::string_view> SnapshotFileReader::read_sections(std::size_t first_index,
                                                            std::size_t count) {
   const std::size_t section_count = index_.sections.size();

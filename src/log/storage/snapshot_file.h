@@ -36,6 +36,8 @@ class SnapshotFileReader {
                                          const SnapshotDescriptor& descriptor);
 
   const SnapshotIndex& get_index() const { return index_; }
+  // Later reads use `file_system`.
+  Status reopen_file(FileSystem& file_system);
 
   // The results are valid until the next call.
   Result<std::string_view> read_section(std::size_t section_index) {

@@ -41,10 +41,15 @@ def main():
             path.rename(f"{cluster.directory}/hidden-{index}") for index, path in enumerate(paths)
         ]
         cluster.run_local("start", *LOG_NODES, *DATA_NODES)
-        wait_until(lambda: force_recovery()["cluster"].get("controller"), 60, "a controller")
+        wait_until(
+            lambda: (force_recovery()["cluster"] or {}).get("controller"), 60, "a controller"
+        )
         for shard in (0, 2):
             wait_until(
-                lambda: force_recovery("--shard", shard)["shards"][shard]["primary"],
+                lambda: any(
+                    item["id"] == shard and item["primary"]
+                    for item in force_recovery("--shard", shard)["shards"]
+                ),
                 60,
                 f"a primary of shard {shard}",
             )

@@ -7,6 +7,7 @@
 #include "control/planning/map_requests.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 #include "unit/control/model_cluster.h"
 
 namespace keelkv::control {
@@ -126,6 +127,48 @@ TEST_F(LostSlotMoves, SlotsOfAForgottenShardStayWithoutOwner) {
   ASSERT_TRUE(cluster_.run_until_idle());
   EXPECT_EQ(cluster_.get_owned_slots(0), make_slot_set(final_map_.shards.at(0).slots));
   EXPECT_THAT(get_error(cluster_, SetShardCount{3}), HasSubstr("reuse log 2"));
+}
+
+TEST_F(LostSlotMoves, RecoveredMapWaitsForShardWithoutSlots) {
+  ClusterMap map = early_map_;
+  map.slot_moves.clear();
+  map.cluster.next_move_id = final_map_.cluster.next_move_id;
+  map.apply_change(make_unverified_slots_entry());
+  for (auto& [name, node] : cluster_.view.nodes) node.copies.erase(2);
+  for (const ShardState state : {ShardState::kCreating, ShardState::kActive}) {
+    map.shards.at(2).state = state;
+    map.cluster.target_shard_count = state == ShardState::kCreating ? 3 : 2;
+    for (const MapChange& change :
+         plan_map_changes(map, {cluster_.view, cluster_.settings, cluster_.now}))
+      map.apply_change(change);
+    ASSERT_TRUE(map.shards.contains(2));
+    EXPECT_TRUE(list_unverified_slots(map, cluster_.view).all());
+  }
+}
+
+TEST(Planner, RecoveredMapReplacesNoUncreatedShard) {
+  ModelCluster cluster(1, 2);
+  ASSERT_TRUE(cluster.submit_request(SetShardCount{2}));
+  ClusterMap map = cluster.map;
+  map.shards.at(1).state = ShardState::kCreating;
+  map.apply_change(make_unverified_slots_entry());
+  for (const std::string& node : map.logs.at(1).nodes) cluster.set_reachable(node, false);
+  for (const MapChange& change :
+       plan_map_changes(map, {cluster.view, cluster.settings, cluster.now + 1h}))
+    EXPECT_FALSE(std::holds_alternative<EraseShard>(change));
+}
+
+TEST(Planner, RecoveredMapAddsNoShardBeforeEveryLogNodeHasReported) {
+  ModelCluster cluster(1, 2);
+  cluster.set_reachable("log-a2", false);
+  cluster.map.apply_change(make_unverified_slots_entry());
+  cluster.run_for(3s);
+  ASSERT_FALSE(has_unverified_slots(cluster.map));
+  EXPECT_THAT(get_error(cluster, SetShardCount{2}), HasSubstr("log node log-a2"));
+  cluster.set_reachable("log-a2", true);
+  cluster.run_for(1s);
+  cluster.set_reachable("log-a2", false);
+  EXPECT_TRUE(cluster.submit_request(SetShardCount{2}));
 }
 
 TEST(Planner, NodesThatMissedAChangeOfTheDataNodesRemainAMajority) {
