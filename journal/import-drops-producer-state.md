@@ -6,7 +6,7 @@
 
 **Cause.** KeelKV, like Valkey, has no idempotent producers, and skipped their state. A first change only added a warning.
 
-**Fix.** State that has not expired is refused: by a file import before its first write, by a live migration in its snapshot and in each `XADD` or `RESTORE`, and by `RESTORE` itself.
+**Fix.** State that has not expired is refused: by a file import before its first write, by a live migration in its snapshot and in each `XADD`, `XIDMPRECORD` or `RESTORE`, and by `RESTORE` itself. An independent model reviewer found `XIDMPRECORD` missing from the first version.
 The source keeps everything. Its producers have to stop using `IDMP` before they move anyway, because KeelKV refuses that option. `--drop-producer-state` gives the old behavior.
 
 **Not built.** Keeping the state needs new stream records, and an export in Redis's own RDB version.

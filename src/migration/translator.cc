@@ -15,11 +15,11 @@ namespace {
 using commands::is_keyword;
 using resp::Arguments;
 
-// StreamReader returns only complete transactions. PFCOUNT only caches its result. The last two
-// commands change the state of idempotent producers, which KeelKV lacks.
+// StreamReader returns only complete transactions. PFCOUNT only caches its result. XCFGSET
+// configures idempotent producers, which KeelKV lacks.
 bool is_ignored(std::string_view name) {
   return is_any_keyword(name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script",
-                               "pfcount", "cluster", "xcfgset", "xidmprecord"});
+                               "pfcount", "cluster", "xcfgset"});
 }
 
 Translation make_reload(std::string_view name) {
@@ -127,6 +127,8 @@ Result<Translation> translate_command(Arguments arguments, std::optional<std::ui
     return make_reload(name);
   }
   if (is_ignored(name)) return {};
+  if (is_keyword(name, "xidmprecord"))
+    return Translation{.drops_producer_state = is_selected && arguments.size() > 1};
   // Every source shard replicates these, in no common order, so copy_libraries() applies them.
   if (is_keyword(name, "function")) return Translation{.changes_libraries = true};
 

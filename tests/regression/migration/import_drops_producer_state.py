@@ -2,7 +2,7 @@
 
 1. A producer adds an entry with IDMP on Redis 8.
 2. A running import, a new one, a file import and RESTORE must each fail, and store no stream. So
-   must an import whose source replicates a RESTORE of that stream.
+   must an import whose source replicates a RESTORE of that stream, or an XIDMPRECORD.
 3. With --drop-producer-state, the import must name the stream, and KeelKV must refuse the resend.
 4. A file whose producer state has expired needs no option.
 """
@@ -42,6 +42,12 @@ def run_checks(scenario):
     live_import.wait_until_following()
     redis.call("RESTORE", "events", 0, payload)
     yield "an import stops at a replicated RESTORE", is_refused(live_import)
+    redis.call("DEL", "events")
+    live_import = scenario.start_import(redis)
+    live_import.wait_until_following()
+    entry_id = redis.call("XADD", "events", "*", "field", "value")
+    redis.call("XIDMPRECORD", "events", "producer", "message-1", entry_id)
+    yield "an import stops at XIDMPRECORD", is_refused(live_import)
     yield "the migration ends", scenario.run_migration("abort").returncode == 0
 
     redis.call("SAVE")
