@@ -12,4 +12,4 @@ and its log is quarantined if it is erased. It is not replaced. No shard is adde
 
 **Cost.** Recovered shards also wait for the creation of a log, which needs its three log nodes.
 
-**Tests.** The three `RecoveredMap` tests in `planner_test.cc`. The reviewer's four scripts pass, but depend on fixed times and are therefore not in the suite.
+**Tests.** The `RecoveredMap` tests in `planner_test.cc`. The reviewer's four scripts pass, but depend on fixed times and are therefore not in the suite.

@@ -45,7 +45,8 @@ struct StartRebalancing {};
 
 struct FinalizeUpgrade {};
 
-// Gives up a shard that has lost either its log or its record in the map. It needs version 3.
+// Gives up a shard that has lost either its log or its record in the map. A controller of
+// release 0.3 cannot decode it.
 struct AbandonShard {
   ShardId id = 0;
 };

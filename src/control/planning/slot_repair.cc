@@ -94,6 +94,38 @@ const NodeRecord* find_unavailable_log_node(const ClusterMap& map, const Cluster
   return nullptr;
 }
 
+std::set<std::string> list_nodes_with_log(const ClusterView& view, ShardId id) {
+  std::set<std::string> names;
+  for (const auto& [name, node] : view.nodes) {
+    if (view.is_available(name) && std::ranges::count(node.stored_logs, id) > 0) names.insert(name);
+  }
+  for (const auto& [name, stored_logs] : view.unmapped_node_logs) {
+    if (std::ranges::count(stored_logs, id) > 0) names.insert(name);
+  }
+  return names;
+}
+
+// A recovered map may have lost the moves of all members of a log, whose copies then cannot find
+// it.
+void follow_moved_logs(MapEditor& editor, const ClusterView& view) {
+  const ClusterMap& map = editor.get_map();
+  if (!has_unverified_slots(map)) return;
+  for (const auto& [id, shard] : map.shards) {
+    if (view.find_primary(id)) continue;
+    const std::set<std::string> names = list_nodes_with_log(view, id);
+    LogRecord log = map.logs.at(id);
+    if (std::ranges::find_first_of(log.nodes, names) != log.nodes.end()) continue;
+    for (const std::string& name : names) {
+      const NodeRecord* node = map.find_node(name);
+      for (std::string& member : log.nodes) {
+        if (node != nullptr && map.nodes.at(member).site == node->site) member = name;
+      }
+      if (log.incoming_node == name) log.incoming_node.clear();
+    }
+    if (log != map.logs.at(id)) editor.apply_change(log);
+  }
+}
+
 // Marks a recovered map until every log node has reported its logs, and none of them is unknown.
 void update_unverified_logs(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
@@ -218,19 +250,20 @@ bool is_log_deleted(const ClusterMap& map, const ClusterView& view, ShardId id) 
   const auto has_found_log = [](const LocatedCopy& copy) {
     return copy.status->commit_lsn > 0 || !copy.status->log_members.empty();
   };
-  const auto lacks_log = [&](const std::string& node) {
-    return view.is_available(node) && std::ranges::count(view.get_node(node).stored_logs, id) == 0;
-  };
+  const auto is_available = [&view](const std::string& node) { return view.is_available(node); };
   const std::vector<LocatedCopy> copies = view.list_copies(id);
   return !copies.empty() && std::ranges::none_of(copies, has_found_log) &&
-         std::ranges::all_of(map.logs.at(id).nodes, lacks_log);
+         std::ranges::all_of(map.logs.at(id).nodes, is_available) &&
+         list_nodes_with_log(view, id).empty();
 }
 
 Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
   const ClusterMap& map = editor.get_map();
-  if (map.get_version() < ClusterVersion::k3) {
+  const std::optional<LocatedCopy> controller = view.find_primary(kSystemShardId);
+  if (map.get_version() < ClusterVersion::k3 &&
+      (!controller || view.get_node(controller->node).supported_version < ClusterVersion::k3)) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "shard {} can be abandoned only after `keelkv cluster finalize-upgrade`", id);
+                      "shard {} was not abandoned: upgrade the data node of the controller", id);
   }
   ClusterRecord cluster = map.cluster;
   if (const std::set<ShardId> ids = list_unknown_logs(map, view); ids.contains(id)) {
@@ -264,6 +297,7 @@ Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
 void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input) {
   const ClusterMap& map = editor.get_map();
   update_unverified_logs(editor, input.view);
+  follow_moved_logs(editor, input.view);
   const auto has_reported = [&input](const auto& entry) {
     return input.view.find_primary(entry.first).has_value();
   };

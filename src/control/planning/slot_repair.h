@@ -33,8 +33,8 @@ Status check_unreported_logs(const ClusterMap& map, const ClusterView& view);
 // that has yet to report may have taken them.
 SlotSet list_unverified_slots(const ClusterMap& map, const ClusterView& view);
 
-// Returns whether the recovered `map` has shard `id`, although its three log nodes deny having its
-// log and no copy has its data, as after its removal.
+// Returns whether the recovered `map` has shard `id`, although its three log nodes are available,
+// and no node has its log or its data, as after its removal.
 bool is_log_deleted(const ClusterMap& map, const ClusterView& view, ShardId id);
 // Erases shard `id` if its log is deleted. If the log is unknown instead, has it quarantined.
 Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id);

@@ -171,6 +171,33 @@ TEST(Planner, RecoveredMapAddsNoShardBeforeEveryLogNodeHasReported) {
   EXPECT_TRUE(cluster.submit_request(SetShardCount{2}));
 }
 
+TEST(Planner, RecoveredMapFollowsMovedLog) {
+  ModelCluster cluster(1, 2);
+  ClusterMap& map = cluster.map;
+  map.apply_change(make_unverified_slots_entry());
+  map.logs.at(0).nodes = {"log-a1", "log-b1", "log-c1"};
+  for (auto& [name, node] : cluster.view.nodes) {
+    node.stored_logs.assign(name == "log-a2" ? 1 : 0, 0);
+    if (node.copies.contains(0)) node.copies[0] = {};
+  }
+  EXPECT_FALSE(is_log_deleted(map, cluster.view, 0));
+  for (const MapChange& change :
+       plan_map_changes(map, {cluster.view, cluster.settings, cluster.now}))
+    map.apply_change(change);
+  EXPECT_EQ(map.logs.at(0).nodes.front(), "log-a2");
+}
+
+TEST(Planner, RecoveredMapAbandonsShardBeforeFinalization) {
+  ModelCluster cluster(1, 1);
+  cluster.map.apply_change(make_version_entry(kVersionKey, ClusterVersion::k2));
+  cluster.view.nodes.at("log-a1").stored_logs = {0, 1};
+  NodeView& controller = cluster.view.nodes.at(cluster.get_primary(kSystemShardId));
+  controller.supported_version = ClusterVersion::k2;
+  EXPECT_THAT(get_error(cluster, AbandonShard{1}), HasSubstr("upgrade"));
+  controller.supported_version = ClusterVersion::k3;
+  EXPECT_TRUE(cluster.submit_request(AbandonShard{1}));
+}
+
 TEST(Planner, NodesThatMissedAChangeOfTheDataNodesRemainAMajority) {
   ModelCluster cluster(1, 1);
   for (const char* node : {"data-a1", "data-b1"}) cluster.set_reachable(node, false);
