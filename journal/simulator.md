@@ -107,3 +107,6 @@ Each row is a run of `nice scripts/simulate --jobs 8 --test TEST --first-seed FI
 | `SuspensionFaults.HistoryIsConsistentAndRecovers` | 118000 | 2000 |
 
 At commit 3cb5e7e, seed 104662 found [an outage](excluded-member-blocked-forced-recovery.md). All seeds passed at cb08edc, a7d823c and b8d230b.
+
+After the rules for [drift](drifted-member.md) and [resumed sites](resumed-site.md), the same rows ran with 2,000 seeds of `SuspensionFaults.ResumedSiteLosesNoCommit` as a tenth.
+All 22,000 seeds passed each time: from 200000 at e1e6af8, from 300000 at 3dabea7, and from 400000 at 075c88d.
