@@ -12,7 +12,7 @@ A snapshot from that period gets the later clock's time, because an archive offe
 
 **The same mistake elsewhere.** A primary without replicas was suspended for 4 s with its clocks, and stamped its first write afterwards 4 s early. Only its next samples show that.
 It now negates the timestamp of the first entry after its time has jumped ahead, and logs a digest if no other entry follows. The restore distrusts the second before such an entry.
-A primary that fails within that second leaves no such entry.
+A primary that fails within that second leaves no such entry. Nor is an entry marked that a primary with a slow wall clock seals while it is cut off. Neither case has been reproduced.
 
 **A wrong first version** also marked entries whose samples were merely old. A jump of the elapsed-time clock, or an isolation, would then have made a restore refuse times that have right timestamps.
 
