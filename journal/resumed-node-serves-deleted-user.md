@@ -21,3 +21,10 @@ as reads of keys with deadlines already did. If the shard's time has gained over
 A node that reaches no log node then serves for 10 s by its own clock, as documented.
 
 **Test.** `tests/regression/documented/resumed_node_serves_deleted_user.py`. It used to pass at times, probably because the deletion reached the paused node's socket before the connection timed out. It now deletes the user later.
+
+**Corrections.** An independent model reviewer found two gaps.
+
+| Gap | Fix | Test in `documented` |
+|---|---|---|
+| If the clock had counted over 1 s of the suspension, the old samples looked like silent log nodes, and no request waited. | That second starts again when the process resumes. | `slowly_resumed_node_serves_deleted_user` |
+| A single answering log node makes the shard's time unknown instead of advancing it. | Such a disagreement counts as a detection. A replica in an isolated site can therefore stall for 2 s more. | `resumed_node_in_cut_off_site_serves_deleted_user` |

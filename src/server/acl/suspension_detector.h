@@ -16,9 +16,15 @@ class SuspensionDetector {
   // A step of the wall clocks looks the same. Within this time, MapConfirmer compares the
   // elapsed-time clocks, and shortens the lease after a real suspension.
   static constexpr Duration kVerificationTimeout = 2s;
+  // After a longer interval between two record_time() calls, the process has not been running.
+  static constexpr Duration kMaxUpdateInterval = 250ms;
 
   // `time` is the shard's time as of `now`.
   void record_time(const log::ShardTime& time, MonotonicTime now) {
+    if (std::exchange(last_update_time_, now) < now - kMaxUpdateInterval) resume_time_ = now;
+    // The only other machine that answers has a different time.
+    const bool is_disputed = !time.is_known && time.confirmed_ms != 0;
+    if (!std::exchange(is_disputed_, is_disputed) && is_disputed) detection_time_ = now;
     if (!time.is_known) return;
     sample_request_time_ = time.sample_request_time == MonotonicTime::min()
                                ? std::min(sample_request_time_, now)
@@ -31,10 +37,10 @@ class SuspensionDetector {
   }
 
   // Returns whether a suspension before `arrival_time` could be undetected, and other machines have
-  // answered recently enough to wait for them.
+  // not been silent for too long while this process was running.
   bool needs_sample(MonotonicTime arrival_time, MonotonicTime now) const {
     return sample_request_time_ <= arrival_time &&
-           sample_request_time_ >= now - log::ShardClock::kMaxSampleAge;
+           std::max(sample_request_time_, resume_time_) >= now - log::ShardClock::kMaxSampleAge;
   }
 
   // A lease that began before the result may have ended.
@@ -45,6 +51,9 @@ class SuspensionDetector {
  private:
   MonotonicTime sample_request_time_ = MonotonicTime::min();
   MonotonicTime detection_time_ = MonotonicTime::min();
+  MonotonicTime last_update_time_ = MonotonicTime::max();
+  MonotonicTime resume_time_ = MonotonicTime::min();
+  bool is_disputed_ = false;
   std::optional<std::int64_t> min_offset_ms_;  // This is the minimum since `detection_time_`.
 };
 
