@@ -200,7 +200,8 @@ An independent model reviewer read every removed or changed line in `tests` and 
 | `removed_shard_blocks_slot_repair` waits for the log's deletion and follows the command's advice | It was an expected failure that could pass | Stricter on data, weaker on timing | It also checks old keys and the resharding. A write is retried for the router's default time instead of 0.2 s. |
 | `forced_recovery_hides_shard_on_added_log_nodes` | Too lenient | Stricter | A report no longer excuses missing keys, and the wait of 20 s is gone. |
 | `resumed_node_serves_deleted_user` deletes the user 3 s later, and adds subscribers and an `XREAD` | It could pass without the fix | Stricter | |
-| `node_redis_fails_on_slot_of_new_shard` delays the move for 8 s instead of 2 s; the mass expiry includes `DBSIZE` | No | Stricter | |
+| `node_redis_fails_on_slot_of_new_shard` also checks the topology that node-redis gets; the mass expiry includes `DBSIZE` | No | Stricter | That check replaced an interim delay of 8 s. The original 2 s remain. |
+| `recovered_source_serves_before_target` also writes from scripts, and polls through an incomplete status | Its setup could fail | Stricter | |
 | Two tests also wait for `INFO keyspace` | `DBSIZE` no longer proves a deletion | As strict | |
 | Five scripts only lose their expected-failure marks, and several setups move to shared modules | No | Stricter; as strict | The moved steps and limits are the same. |
 | A simulated copy downloads no corrupt snapshot | No | As strict | Only new tests corrupt one. |
