@@ -13,3 +13,6 @@ Truncating the log on its node was rejected, because that would delete the reada
 **Cost.** One field of the status. If the corruption shows only during the command, it has to be repeated, since the operator has not accepted that loss.
 
 **Tests.** `ForcedRecovery.ContinuesBeforeCorruptEntryOnceReplicaIsSaved` and `KeepsCorruptLogOfRequiredMember`, each with a deliberate bug, and `log/forced_recovery_of_corrupt_log_times_out`.
+
+**Limit.** If the only remaining snapshot is corrupt and the log is trimmed, no copy can load, because the entries before the snapshot are gone. `force-recover` times out, also when repeated,
+and reports damaged files that wait for repair. No fix has been tried. The expected failure `log/forced_recovery_of_corrupt_snapshot_times_out` shows that.

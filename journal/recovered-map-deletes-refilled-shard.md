@@ -13,3 +13,6 @@ and its log is quarantined if it is erased. It is not replaced. No shard is adde
 **Cost.** Recovered shards also wait for the creation of a log, which needs its three log nodes.
 
 **Tests.** The `RecoveredMap` tests in `planner_test.cc`. The reviewer's four scripts pass, but depend on fixed times and are therefore not in the suite.
+
+**Limit.** The controller cannot wait for log nodes that the recovered map does not list. If they are down, a new shard reuses the lost shard's ID. Such a node that is added again
+replaces the lost log with the new shard's, and quarantines nothing. The expected failure `log/reused_shard_id_deletes_lost_log` shows that.

@@ -8,6 +8,6 @@ Found by an independent model reviewer of [the fix](forced-recovery-loses-slot-m
 
 **Fix.** Each key of a script's command is checked too, on the worker and on the offload thread.
 
-**Limit.** `SCAN`, `KEYS` and `DBSIZE` on that shard may still include the outdated keys of those slots until the repair.
+**Limit.** `SCAN`, `KEYS` and `DBSIZE` on that shard may still include the outdated keys of those slots until the repair. The expected failure `log/recovered_source_lists_outdated_keys` shows that.
 
 **Test.** `tests/regression/log/recovered_source_serves_before_target.py`.
