@@ -205,3 +205,4 @@ An independent model reviewer read every removed or changed line in `tests` and 
 | Two tests also wait for `INFO keyspace` | `DBSIZE` no longer proves a deletion | As strict | |
 | Five scripts only lose their expected-failure marks, and several setups move to shared modules | No | Stricter; as strict | The moved steps and limits are the same. |
 | A simulated copy downloads no corrupt snapshot | No | As strict | Only new tests corrupt one. |
+| The search for three deliberate bugs begins at the seed that last exposed each, and wraps around | No, but slow under sanitizers | As strict | It tries the same seeds in another order, and still fails if none exposes the bug. |

@@ -542,3 +542,25 @@ def test_early_reply_is_visible_at_once_and_needs_the_gateways_member(start_clus
         wait_until(count_early_replies, "a reply leaves before the primary reports its commit")
         cluster.kill_nodes(f"log-{site}1")
         assert count_early_replies() == 0
+
+
+@pytest.mark.xfail(
+    reason="an early reply needs the gateway's member", raises=pytest.fail.Exception, strict=False
+)
+def test_write_takes_one_round_trip_while_the_gateways_member_is_paused(start_cluster):
+    """The mark is not strict, because a handover to the gateway's site saves the round trip."""
+    site_delay_ms = 10
+    cluster = start_cluster(site_delay_ms=site_delay_ms, settings={"log.lease_duration": "2s"})
+    cluster.wait_until_healthy()
+    site = list_replica_sites(cluster)[0]
+    latencies_ms = []
+    with Connection(find_gateway(cluster, site)) as client:
+        client.execute("INCR", "key")
+        cluster.pause_nodes(f"log-{site}1")
+        for _ in range(10):
+            start_time = time.monotonic()
+            client.execute("INCR", "key")
+            latencies_ms.append(1000 * (time.monotonic() - start_time))
+    cluster.resume_nodes(f"log-{site}1")
+    if min(latencies_ms) >= 4 * site_delay_ms:
+        pytest.fail(f"every write took at least two round trips: {latencies_ms} ms")

@@ -261,3 +261,20 @@ def test_large_transaction_that_changes_a_copied_key_completes(cluster):
             ["ZUNIONSTORE", NEXT, 1, BOARD],
         ]
         assert admin.execute_pipeline([["MULTI"], *block, ["EXEC"]])[-1] == [1, 0, MEMBER_COUNT]
+
+
+@pytest.mark.xfail(
+    reason="a shard runs one large write at a time", raises=pytest.fail.Exception, strict=False
+)
+def test_large_removal_from_a_source_does_not_wait_for_the_union(start_cluster):
+    """The mark is not strict, because the removal can start before the union."""
+    cluster = start_cluster(worker_count=1, settings={"log.lease_duration": "2s"})
+    with cluster.connect_to_primary() as admin, cluster.connect_to_primary() as player:
+        fill_sorted_set(admin, BOARD, 400_000)
+        admin.send_command("ZUNIONSTORE", NEXT, 1, BOARD, "WEIGHTS", 0.5)
+        player.execute("ZADD", BOARD, 0, "player")
+        player.execute("ZREMRANGEBYRANK", BOARD, 1, 20_000)
+        has_waited = admin.has_input()
+        admin.read_reply()
+    if has_waited:
+        pytest.fail("ZREMRANGEBYRANK replied only after ZUNIONSTORE")

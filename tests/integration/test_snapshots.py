@@ -195,10 +195,7 @@ def test_replica_with_permuted_repeated_elements_is_rebuilt(start_cluster: Start
     )
 
 
-@pytest.mark.parametrize("cause", ["full_disks", "lost_log"])
-def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
-    start_cluster: StartCluster, cause: str
-) -> None:
+def start_cluster_with_diverging_replica(start_cluster: StartCluster) -> LocalCluster:
     settings = FIXED_PRIMARY_SETTINGS | {
         "log_nodes.max_disk_size": "54MiB",
         "log.journal_size": "8MiB",
@@ -213,6 +210,25 @@ def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
     cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
     # Of equal replicas, the first takes the snapshot.
     restart_with_skipped_records(cluster, "data-a1")
+    return cluster
+
+
+def lose_log_and_force_recovery(cluster: LocalCluster, address: str) -> None:
+    cluster.wipe_nodes("log-a1", "log-b1")
+    cluster.start_nodes("log-a1", "log-b1", "log-c1")
+    wait_until(lambda: cluster.get_shard()["needs_forced_recovery"], "the log is reported lost")
+    wait_until(
+        lambda: (cluster.get_status()["cluster"] or {}).get("needs_forced_recovery"),
+        "the log of the cluster map is reported lost",
+    )
+    cluster.run_cluster("force-recover", "--accept-data-loss", address=address)
+
+
+@pytest.mark.parametrize("cause", ["full_disks", "lost_log"])
+def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
+    start_cluster: StartCluster, cause: str
+) -> None:
+    cluster = start_cluster_with_diverging_replica(start_cluster)
     if cause == "lost_log":
         cluster.wait_until_healthy()
         cluster.kill_nodes("log-c1")
@@ -229,12 +245,33 @@ def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
     if cause == "full_disks":
         cluster.run_cluster("snapshot")
     else:
-        cluster.wipe_nodes("log-a1", "log-b1")
-        cluster.start_nodes("log-a1", "log-b1", "log-c1")
-        wait_until(lambda: cluster.get_shard()["needs_forced_recovery"], "the log is reported lost")
-        cluster.run_cluster("force-recover", "--accept-data-loss", address=connection.address)
+        lose_log_and_force_recovery(cluster, connection.address)
 
     cluster.kill_nodes(*DATA_NODES)
     cluster.start_nodes(*DATA_NODES)
     with cluster.create_client() as client:
         assert client.execute("GET", "key") == "value"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no second digest exists")
+def test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster_with_diverging_replica(start_cluster)
+    cluster.wait_until_healthy()
+    addresses = {copy["node"]: copy["address"] for copy in cluster.get_shard()["replicas"]}
+    cluster.kill_nodes("log-c1")
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "key", "value")
+        assert connection.execute("WAIT", 2, 0) == 2
+    # Without a quorum, the replica cannot become the primary.
+    cluster.kill_nodes("log-a1", "log-b1")
+    cluster.kill_nodes("data-b1", "data-c1")
+    cluster.start_nodes("data-b1", "data-c1")
+    lose_log_and_force_recovery(cluster, addresses["data-a1"])
+
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    with cluster.create_client() as client:
+        if client.execute("GET", "key") != "value":
+            pytest.fail("the published snapshot lacks the key that the replica skipped")

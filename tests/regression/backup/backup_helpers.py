@@ -96,6 +96,12 @@ class Archive:
     def find_first_log_object(self):
         return min(self.directory.rglob("shard-0/log/*"))
 
+    def corrupt_first_log_object(self):
+        path = self.find_first_log_object()
+        contents = bytearray(path.read_bytes())
+        contents[len(contents) // 2] ^= 1
+        path.write_bytes(contents)
+
     def run_backup_once(self, *options, check=True):
         return run_keelkv(
             *self.backup_arguments, "--once", *options, check=check, env=self.environment

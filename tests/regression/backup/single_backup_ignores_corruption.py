@@ -20,10 +20,7 @@ def main():
         call_checked(router, "SET", "first", 1)
         archive.run_backup_once()
         if not IS_CONTROL:
-            path = archive.find_first_log_object()
-            contents = bytearray(path.read_bytes())
-            contents[len(contents) // 2] ^= 1
-            path.write_bytes(contents)
+            archive.corrupt_first_log_object()
         exit_codes = []
         for index in range(3):
             call_checked(router, "SET", f"key:{index}", index)
