@@ -4,7 +4,7 @@ Each bug's entry has its own cost, which is mostly availability after several fa
 
 ## Method
 
-Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
+Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13 and 8f3d341, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
 
 ```sh
 export PYTHONPATH=tests:bench
@@ -47,7 +47,21 @@ The second series includes the later fixes of elections, digests and memory. No 
 | Quorum reads: read p99 (ms) | 134.2, 4.7, 4.2 | 45.1, 4.4, 4.3 |
 | Write outage after a site goes silent (ms) | 144, 142, 152 | 154, 144, 147 |
 
-In both series, each version's first run with quorum reads had a long tail. Its cause has not been traced.
+The third series includes the fixes of forced recovery, revocation, key counts and overload.
+
+| Measure | 0.3.0 | 8f3d341 |
+|---|---|---|
+| Write p99 (ms) | 5.6, 5.7, 4.7 | 5.5, 4.7, 4.7 |
+| Read p99 (ms) | 5.0, 5.2, 4.2 | 5.1, 4.3, 4.2 |
+| Read p50 (ms) | 2.5, 2.7, 2.2 | 2.7, 2.4, 2.2 |
+| Server cores | 14.6, 14.7, 14.3 | 14.7, 14.5, 14.4 |
+| Quorum reads: read p50 (ms) | 3.2, 3.0, 2.9 | 3.3, 3.0, 3.0 |
+| Quorum reads: read p99 (ms) | 696.3, 4.9, 4.7 | 6.6, 5.0, 5.4 |
+| Write outage after a site goes silent (ms) | 155, 153, 144 | 147, 152, 161 |
+
+This load has no replica reads and no `PUBLISH`, so their new [round trip to a log node](resumed-node-serves-deleted-user.md) is not in these figures.
+
+In the first two series, each version's first run with quorum reads had a long tail. Its cause has not been traced.
 
 Two smaller loads on six shards, with cf2383e, agree. The figures are medians of three runs, with their range.
 

@@ -28,3 +28,10 @@ A node that reaches no log node then serves for 10 s by its own clock, as docume
 |---|---|---|
 | If the clock had counted over 1 s of the suspension, the old samples looked like silent log nodes, and no request waited. | That second starts again when the process resumes. | `slowly_resumed_node_serves_deleted_user` |
 | A single answering log node makes the shard's time unknown instead of advancing it. | Such a disagreement counts as a detection. A replica in an isolated site can therefore stall for 2 s more. | `resumed_node_in_cut_off_site_serves_deleted_user` |
+
+## Findings of an independent model tester of this fix
+
+If the site was cut off before the suspension, and the node's wall clock differs from its log node's by over 2 ms, the time is already disputed. `SuspensionDetector` then sees no transition at the resume.
+`documented/earlier_clock_dispute_hides_suspension` is an expected failure. A fix that has not been tried: expose the single vote's offset and request time in `ShardTime`, and follow them while the time is disputed.
+
+A client that pipelined `PING` and `PUBLISH` to a gateway, and closed without reading, lost 30 of 30 messages, and none on the primary. Messages may be lost, but the new wait is the likely cause.

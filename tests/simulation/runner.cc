@@ -201,7 +201,14 @@ void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
                          const std::function<RunResult(std::uint64_t seed)>& run) {
   InjectionScope scope(bug);
   const SeedRange range = get_seed_range({.first = 0, .count = max_seed_count});
-  for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
+  // Under a sanitizer, the search for these bugs takes minutes. It therefore begins at the seed
+  // that last exposed each, and wraps around, so an outdated entry only costs time.
+  const std::map<std::string, std::uint64_t> start_indexes{{"bug_offer_unsynced_record", 351},
+                                                           {"bug_trust_restarted_tie_breaker", 384},
+                                                           {"bug_trust_confirmer_clock", 1074}};
+  const std::uint64_t start_index = start_indexes.contains(bug) ? start_indexes.at(bug) : 0;
+  for (std::uint64_t index = 0; index < range.count; ++index) {
+    const std::uint64_t seed = range.first + ((start_index + index) % range.count);
     const RunResult result = run_seed(seed, run);
     if (result.violation.empty()) continue;
     fmt::print("seed {} exposes {} {}\n", seed, bug, result.violation);
