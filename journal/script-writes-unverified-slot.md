@@ -8,6 +8,6 @@ Found by an independent model reviewer of [the fix](forced-recovery-loses-slot-m
 
 **Fix.** Each key of a script's command is checked too, on the worker and on the offload thread.
 
-**Limit.** `SCAN`, `KEYS` and `DBSIZE` on that shard may still include the outdated keys of those slots until the repair. The expected failure `log/recovered_source_lists_outdated_keys` shows that.
+`SCAN`, `KEYS` and `DBSIZE` on that shard still included the outdated keys of those slots. Every command that counts or lists keys now gets `CLUSTERDOWN` there until the slots are verified, which is the cost.
 
-**Test.** `tests/regression/log/recovered_source_serves_before_target.py`.
+**Tests.** `log/recovered_source_serves_before_target` and `log/recovered_source_lists_outdated_keys`.

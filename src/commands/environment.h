@@ -111,6 +111,8 @@ class Environment {
   virtual bool is_memory_limit_reached() const = 0;
   // Returns the level that limits writes; see log_space.h. It is constant during one request.
   virtual SpaceLevel get_log_space_level() const { return SpaceLevel::kAvailable; }
+  // Returns whether a forced recovery may have brought back slots that have moved away.
+  virtual bool may_have_unverified_slots() const { return false; }
   // Announces that every copy needs `byte_count` more bytes to apply the request. Throws a
   // RequestInterruption if they cannot be reserved on this thread.
   virtual void reserve_result_memory(std::size_t /*byte_count*/) {}

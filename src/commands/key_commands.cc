@@ -145,6 +145,7 @@ void begin_keyspace_read(const CommandContext& context) {
 // The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
 // after one could miss the keys that moved. A replaced hash seed adds a constant to that count.
 void execute_scan(CommandContext& context) {
+  require_verified_slots(context);
   constexpr std::uint64_t kStoreCursorCount = std::uint64_t{1} << store::kScanCursorBits;
   constexpr std::uint64_t kGenerationCount = kScanCursorLimit / kStoreCursorCount;
   const std::uint64_t cursor = parse_scan_cursor(context.arguments[1]);
@@ -176,6 +177,7 @@ void execute_scan(CommandContext& context) {
 }
 
 void execute_keys(CommandContext& context) {
+  require_verified_slots(context);
   begin_keyspace_read(context);
   const ScanOptions options{.count = kKeysBatchSize, .pattern = context.arguments[1]};
   const std::size_t position = context.reply.get_position();
@@ -188,6 +190,7 @@ void execute_keys(CommandContext& context) {
 }
 
 void execute_randomkey(CommandContext& context) {
+  require_verified_slots(context);
   context.reply.write_bulk_string_or_null(
       store::KeyspaceReader(context.transaction).find_random_key());
 }

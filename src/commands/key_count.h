@@ -3,12 +3,20 @@
 #include <optional>
 
 #include "commands/command_context.h"
+#include "commands/command_error.h"
 #include "store/keyspace_reader.h"
 
 namespace keelkv::commands {
 
+// A command that counts or lists keys calls this, because no key routes it to a verified slot.
+inline void require_verified_slots(const CommandContext& context) {
+  if (context.environment.may_have_unverified_slots())
+    throw_error("CLUSTERDOWN This shard's slots are not verified after a forced recovery");
+}
+
 // Returns the number of keys that have not expired, in `slot` or else in the whole shard.
 inline std::uint64_t count_live_keys(CommandContext& context, std::optional<Slot> slot) {
+  require_verified_slots(context);
   // On full disks, the sweep leaves expired keys in place.
   const bool may_await_sweep = context.environment.get_log_space_level() == SpaceLevel::kAvailable;
   return store::KeyspaceReader(context.transaction)

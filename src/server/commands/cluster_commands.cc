@@ -104,6 +104,7 @@ void execute_countkeysinslot(CommandContext& context) {
 }
 
 void execute_getkeysinslot(CommandContext& context) {
+  require_verified_slots(context);
   const Slot slot = parse_slot(context.arguments[2]);
   const std::size_t count = parse_count(context.arguments[3], "ERR Invalid number of keys");
   context.add_work(4 *

@@ -53,6 +53,7 @@ void write_page(const CommandContext& context, std::optional<ClusterCursor> curs
 }
 
 void execute_clusterscan(CommandContext& context) {
+  require_verified_slots(context);
   std::optional<Slot> selected_slot;
   std::vector<std::string_view> scan_arguments;
   for (ArgumentReader reader(context.arguments, 2); reader.has_next();) {

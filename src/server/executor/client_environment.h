@@ -50,6 +50,7 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
     return get_port_executor().get_available_memory_bytes() == 0;
   }
   SpaceLevel get_log_space_level() const final;
+  bool may_have_unverified_slots() const final { return get_router().may_have_unverified_slots(); }
   void reserve_result_memory(std::size_t byte_count) final;
   void discard_command_messages() final;
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,

@@ -71,6 +71,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                                                commands::Arguments arguments) override;
   bool is_memory_limit_reached() const override { return is_memory_limit_reached_; }
   SpaceLevel get_log_space_level() const override { return log_space_level_; }
+  bool may_have_unverified_slots() const override { return may_have_unverified_slots_; }
   void reserve_result_memory(std::size_t byte_count) override {
     resources_.reserve_result_memory(byte_count);
   }

@@ -11,9 +11,6 @@
 from regression.log.log_faults import DATA_NODES, LOG_NODES, LogCluster
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main, wait_until
 
-KNOWN_ISSUE = "SCAN, KEYS and DBSIZE include the keys of unverified slots"
-IS_RACE_DEPENDENT = True  # A handover can cause errors.
-
 
 def recover_source(cluster):
     """Recovers the system shard and shard 2, and returns the primary of shard 2."""
