@@ -178,7 +178,7 @@ Status TlsContext::reload() {
                                                : SSL_CTX_load_verify_file(context, ca_file.c_str()),
                                            "CA", ca_file));
   const auto client_host =
-      std::ranges::find_if(client_hosts, std::bind_front(has_host, context_.load().get()));
+      std::ranges::find_if(client_hosts, std::bind_front(has_host, get_context().get()));
   if (client_host != client_hosts.end() && !has_host(context, *client_host)) {
     return make_error(ErrorCode::kInvalidArgument, "clients would refuse {:?} for host {}",
                       certificate_file, *client_host);
@@ -189,6 +189,7 @@ Status TlsContext::reload() {
   expiry_time_ = std::min(own_expiry_time,
                           verifies_clients ? compute_authority_expiry_time(context) : kNoExpiry);
   decode_trusted_extensions(context);
+  const std::lock_guard lock(context_mutex_);
   context_ = owner;
   return {};
 }
@@ -233,7 +234,7 @@ const BIO_METHOD* TlsSession::get_bio_method() {
 }
 
 TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
-    : ssl_(SSL_new(context.context_.load().get()), SSL_free) {
+    : ssl_(SSL_new(context.get_context().get()), SSL_free) {
   SSL* ssl = ssl_.get();
   BIO* const bio = BIO_new(get_bio_method());
   BIO_set_data(bio, this);

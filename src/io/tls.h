@@ -3,6 +3,7 @@
 #include <atomic>
 #include <limits>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -52,8 +53,15 @@ class TlsContext {
  private:
   friend class TlsSession;
 
+  std::shared_ptr<ssl_ctx_st> get_context() const {
+    const std::lock_guard lock(context_mutex_);
+    return context_;
+  }
+
   TlsOptions options_;
-  std::atomic<std::shared_ptr<ssl_ctx_st>> context_;
+  // In GCC 12, a load of std::atomic<std::shared_ptr> is not ordered before the next store.
+  mutable std::mutex context_mutex_;
+  std::shared_ptr<ssl_ctx_st> context_;
   std::atomic<UnixMilliseconds> expiry_time_ = kNoExpiry;
 };
 
