@@ -305,6 +305,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly served a deleted user.
 - [resumed-site.md](resumed-site.md): A whole site resumed from memory images, and elected its old log.
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
+- [reused-shard-id.md](reused-shard-id.md): A new shard reused a lost shard's ID, and its log was deleted.
 - [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.
 - [s3-prefix-reported-as-corruption.md](s3-prefix-reported-as-corruption.md): An unusable S3 prefix was reported as corruption.
 - [scan-on-reused-port.md](scan-on-reused-port.md): Bug: a SCAN continued on another shard.

@@ -14,6 +14,4 @@ and its log is quarantined if it is erased. It is not replaced. No shard is adde
 
 **Tests.** The `RecoveredMap` tests in `planner_test.cc`. The reviewer's four scripts pass, but depend on fixed times and are therefore not in the suite.
 
-**Limit.** The controller cannot wait for log nodes that the recovered map does not list. If they are down, a new shard reuses the lost shard's ID. Such a node that is added again
-replaces the lost log with the new shard's, and quarantines nothing. The expected failure `log/reused_shard_id_deletes_lost_log` shows that.
-A fix that has not been tried: record the `next_shard_id` of a recovered map, and make a log node that is added later quarantine its logs from that ID on before it becomes a member.
+The controller cannot wait for log nodes that the recovered map does not list. [reused-shard-id.md](reused-shard-id.md) covers those.

@@ -1,6 +1,7 @@
 #include "backup/shard_list.h"
 
 #include "base/injection.h"
+#include "control/shard_ids.h"
 
 namespace keelkv::backup {
 
@@ -15,8 +16,13 @@ Status apply_system_entry(const log::EntryView& entry, control::ClusterMap& map)
 }
 
 void update_shard_list(Catalog& catalog, const control::ClusterMap& map, TimeRange window) {
-  // Ids are consecutive, so this also finds a shard that was both created and removed in `window`.
+  const control::RecoveryRecord recovery = control::read_recovery_record(map);
+  // Each other ID was used, so this also finds a shard that was created and removed in `window`.
   for (ShardId id = 0; id < map.cluster.next_shard_id; ++id) {
+    if (recovery.skipped_ranges.contains(id)) {
+      id = recovery.skipped_ranges.at(id) - 1;
+      continue;
+    }
     ShardArchive new_shard{.spans = {LogSpan()}, .creation_time = window.earliest};
     const auto record = map.shards.find(id);
     if (record == map.shards.end()) {

@@ -9,6 +9,7 @@
 #include "control/planning/planner.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
+#include "control/shard_ids.h"
 
 namespace keelkv::control {
 namespace {
@@ -84,8 +85,11 @@ MonotonicTime Controller::poll(MonotonicTime now) {
 
 void Controller::run_step(MonotonicTime now) {
   if (!dependencies_.system_log.can_propose() || !dependencies_.view.has_current_details) return;
-  if (!requests_.empty()) return propose_next_request();
   const ClusterMap& map = dependencies_.system_log.get_map();
+  const Epoch epoch = dependencies_.system_log.get_session().get_epoch();
+  if (const std::vector<MapChange> changes = plan_recovery_record(map, epoch); !changes.empty())
+    return dependencies_.system_log.propose(changes, [](const Result<Lsn>&) {});
+  if (!requests_.empty()) return propose_next_request();
   if (!map.is_initialized()) return;
   if (has_unverified_slots(map)) dependencies_.system_log.set_recovery_unrecorded(false);
   if (dependencies_.system_log.is_recovery_unrecorded()) {
@@ -170,15 +174,20 @@ void Controller::create_logs() {
 // therefore safe on a deposed controller too.
 void Controller::delete_orphaned_logs() {
   const ClusterMap& map = dependencies_.system_log.get_map();
+  const std::set<ShardId> unknown_logs = list_unknown_logs(map, dependencies_.view);
   for (const auto& [name, node] : map.nodes) {
     if (!dependencies_.view.is_available(name)) continue;
     const NodeView& view = dependencies_.view.get_node(name);
     for (const ShardId id : view.stored_logs) {
-      if (id >= map.cluster.next_shard_id || map.logs.contains(id)) continue;
+      if (unknown_logs.contains(id) || map.logs.contains(id)) continue;
       if (std::ranges::count(view.held_logs, id) > 0) continue;
       if (auto callback = begin_operation({id, name})) {
-        dependencies_.log_client.delete_log(id, make_node_address(node),
-                                            find_removed_log_lineage(map, id), std::move(callback));
+        std::string lineage(find_removed_log_lineage(map, id));
+        // Without a lineage, nothing shows that a recovered map has known the log's records.
+        if (lineage.empty() && read_recovery_record(map).epoch != 0)
+          lineage = make_abandoned_lineage_entry(id).value.value_or("");
+        dependencies_.log_client.delete_log(id, make_node_address(node), lineage,
+                                            std::move(callback));
       }
     }
   }

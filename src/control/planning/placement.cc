@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/shard_ids.h"
+
 namespace keelkv::control {
 namespace {
 
@@ -83,6 +85,7 @@ Status Placement::replace_uncreated_shard(ShardId shard_id) {
 }
 
 Status Placement::insert_shard(ShardRecord& shard) {
+  KEELKV_RETURN_IF_ERROR(skip_lost_shard_ids(editor_));
   ClusterRecord cluster = map_.cluster;
   shard.id = cluster.next_shard_id++;
   LogRecord log{.id = shard.id};

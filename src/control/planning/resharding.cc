@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "control/planning/slot_repair.h"
+#include "control/shard_ids.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::control {
@@ -26,6 +27,8 @@ std::string make_lineage_key(ShardId id) { return fmt::format("{}{}", kLineagePr
 
 void erase_unused_lineages(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
+  // A node that a forced recovery has lost from the map can return at any time.
+  if (read_recovery_record(map).epoch != 0) return;
   std::set<std::string> keys;
   for (const auto& [key, lineage] : map.settings) {
     // An abandoned log can be on a node that the map does not have.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/planning/resharding.h"
+#include "control/shard_ids.h"
 
 namespace keelkv::control {
 namespace {
@@ -156,9 +157,11 @@ bool has_unknown_moves(const ClusterMap& map, const ClusterView& view) {
 
 std::set<ShardId> list_unknown_logs(const ClusterMap& map, const ClusterView& view) {
   std::set<ShardId> ids;
+  const RecoveryRecord recovery = read_recovery_record(map);
   const auto add_logs = [&](const std::vector<ShardId>& stored_logs) {
     for (const ShardId id : stored_logs) {
       if (id >= map.cluster.next_shard_id && id != kSystemShardId) ids.insert(id);
+      if (recovery.is_skipped(id) && find_removed_log_lineage(map, id).empty()) ids.insert(id);
     }
   };
   for (const auto& [name, node] : map.nodes) {
@@ -269,6 +272,12 @@ Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
   if (const std::set<ShardId> ids = list_unknown_logs(map, view); ids.contains(id)) {
     if (id != *ids.begin())
       return make_error(ErrorCode::kInvalidArgument, "abandon shard {} first", *ids.begin());
+    editor.apply_change(make_abandoned_lineage_entry(id));
+    // The map has also lost a range that an earlier recovery had skipped.
+    if (id >= cluster.next_shard_id + kMinSkippedIdCount) {
+      skip_shard_ids(editor, id + 1);
+      return {};
+    }
     for (; cluster.next_shard_id <= id; ++cluster.next_shard_id)
       editor.apply_change(make_abandoned_lineage_entry(cluster.next_shard_id));
     editor.apply_change(cluster);

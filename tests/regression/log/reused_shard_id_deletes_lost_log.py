@@ -1,10 +1,11 @@
-"""A returning log node keeps the log of a lost shard, also if a new shard has its ID.
+"""A returning log node keeps the log of a lost shard, also if a shard was added meanwhile.
 
 1. Stop log-c1. Add three log nodes, and reshard to two, which puts shard 1 on them. Write keys.
 2. Kill every node, wipe log-a1 and log-b1, start all but the added nodes, and force the recovery.
    The recovered map has neither those nodes nor shard 1.
-3. Reshard to two again (the trigger), and write more keys. Start log-a2, and add it again.
-4. Expected: `status` reports its log of shard 1 as unknown or as quarantined.
+3. Reshard to two again (the trigger), and write more keys. Start two lost nodes, and add them.
+4. Expected: `status` reports the log of shard 1 as unknown. Once the operator has abandoned it, its
+   keys are in quarantine.
 """
 
 from pathlib import Path
@@ -12,8 +13,6 @@ from pathlib import Path
 from regression.log.log_faults import DATA_NODES, LOG_NODES, LogCluster
 from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 
-KNOWN_ISSUE = "a log node deletes the log of a lost shard whose ID was reused"
-IS_RACE_DEPENDENT = True  # Failovers can give the lost log a higher epoch, which quarantines it.
 ADDED_NODES = ("log-a2", "log-b2", "log-c2")
 
 
@@ -24,9 +23,8 @@ def main():
             cluster.run_cluster("force-recover", "--accept-data-loss", "--timeout", 20, check=False)
             return cluster.get_shard().get("primary")
 
-        def is_log_reported():
-            problems = str(cluster.get_problems())
-            return "quarantined" in problems or "does not know it" in problems
+        def has_problem(text):
+            return any(text in problem for problem in cluster.get_problems())
 
         config_path = Path(cluster.directory) / "keelkv.toml"
         for name in ADDED_NODES:
@@ -36,21 +34,28 @@ def main():
         for name in ADDED_NODES:
             cluster.run_cluster("add-node", "--name", name, "--config", config_path)
         cluster.run_cluster("reshard", "--shards", 2)
-        cluster.write_keys("old", 10)
+        ranges = cluster.get_shard(1)["slots"]
+        slots = {slot for first, last in ranges for slot in range(first, last + 1)}
+        keys = cluster.write_keys("old", 20)
+        keys = {key for key in keys if cluster.call("CLUSTER", "KEYSLOT", key) in slots}
         cluster.run_local("kill", *DATA_NODES, *ADDED_NODES)
         cluster.run_local("wipe", "log-a1", "log-b1")
         cluster.run_local("start", *LOG_NODES, *DATA_NODES)
         wait_until(force_recovery, 90, "the forced recovery")
         if not IS_CONTROL:
-            cluster.run_cluster("reshard", "--shards", 2, "--timeout", 30, check=False)
+            cluster.run_cluster("reshard", "--shards", 2)
         cluster.write_keys("new", 200)
-        cluster.run_local("start", "log-a2")
-        cluster.run_cluster("add-node", "--name", "log-a2", "--config", config_path)
-        return (
-            bool(poll_until(is_log_reported, 8)),
-            f"expected a report of the lost log, got the problems {cluster.get_problems()} and the"
-            f" files {sorted(path.name for path in cluster.get_log_directory('log-a2').iterdir())}",
-        )
+        for name in ADDED_NODES[:2]:
+            cluster.run_local("start", name)
+            cluster.run_cluster("add-node", "--name", name, "--config", config_path)
+        if not poll_until(lambda: has_problem("does not know it"), 30):
+            return False, f"expected a report of the lost log, got {cluster.get_problems()}"
+        cluster.run_cluster("force-recover", "--accept-data-loss", "--shard", 1)
+        poll_until(lambda: has_problem("log-a2, log-b2: keeps quarantined"), 30)
+        for name in ADDED_NODES[:2]:
+            keys -= cluster.export_quarantined_keys(name)
+            config_path.with_name("quarantine.jsonl").unlink(missing_ok=True)
+        return not keys, f"expected 0 keys missing from the quarantine, got {len(keys)}"
 
 
 run_main(main)

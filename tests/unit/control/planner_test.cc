@@ -8,6 +8,7 @@
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
+#include "control/shard_ids.h"
 #include "unit/control/model_cluster.h"
 
 namespace keelkv::control {
@@ -169,6 +170,44 @@ TEST(Planner, RecoveredMapAddsNoShardBeforeEveryLogNodeHasReported) {
   cluster.run_for(1s);
   cluster.set_reachable("log-a2", false);
   EXPECT_TRUE(cluster.submit_request(SetShardCount{2}));
+}
+
+constexpr std::uint64_t kForcedEpoch = std::uint64_t{1} << 50;
+
+void record_recovery(ModelCluster& cluster, Epoch epoch) {
+  for (const MapChange& change : plan_recovery_record(cluster.map, epoch))
+    cluster.map.apply_change(change);
+  EXPECT_TRUE(has_unverified_slots(cluster.map));
+  EXPECT_TRUE(plan_recovery_record(cluster.map, epoch + 1).empty());
+  cluster.run_for(3s);
+}
+
+TEST(Planner, RecoveredMapKeepsLogsOfSkippedIdsUntilTheyAreAbandoned) {
+  ModelCluster lost_branch(1, 1);
+  record_recovery(lost_branch, kForcedEpoch);
+  ASSERT_TRUE(lost_branch.submit_request(SetShardCount{2}));
+  const ShardId lost_id = lost_branch.map.shards.rbegin()->first;
+
+  // The new ID is below `lost_id` for some epochs, and above it for others.
+  for (std::uint64_t offset = 1; offset < 10; ++offset) {
+    ModelCluster cluster(1, 1);
+    record_recovery(cluster, kForcedEpoch + offset);
+    ASSERT_TRUE(cluster.submit_request(SetShardCount{2}));
+    cluster.view.nodes.at("log-a1").stored_logs = {0, 1, lost_id};
+    EXPECT_EQ(list_unknown_logs(cluster.map, cluster.view), (std::set<ShardId>{1, lost_id}));
+    MapEditor editor(cluster.map);
+    ASSERT_TRUE(abandon_shard(editor, cluster.view, 1));
+    ASSERT_TRUE(abandon_shard(editor, cluster.view, lost_id));
+    EXPECT_TRUE(list_unknown_logs(editor.get_map(), cluster.view).empty());
+    EXPECT_LT(editor.get_changes().size(), 10);
+  }
+}
+
+TEST(Planner, RecoveredMapAddsNoShardBeforeFinalization) {
+  ModelCluster cluster(1, 1);
+  record_recovery(cluster, kForcedEpoch);
+  cluster.map.apply_change(make_version_entry(kVersionKey, ClusterVersion::k2));
+  EXPECT_THAT(get_error(cluster, SetShardCount{2}), HasSubstr("finalize-upgrade"));
 }
 
 TEST(Planner, RecoveredMapFollowsMovedLog) {
