@@ -13,5 +13,10 @@ All three sites of a test share one disk, so no quorum avoids such a stall, and 
 
 **Fix.** Neither test concerns disks, so their clusters run on tmpfs, if the machine has one with `O_DIRECT` and 4 GiB free. Their limits, workloads and assertions are unchanged.
 
+**The same mistake elsewhere.** Most tests that inject no fault treat any error reply as a failure. With the clusters on a file system that `fsfreeze` stopped for 2 s about every 7 s,
+5 of 43 tests of transactions, diagnostics, large requests and full disks failed with `UNCERTAIN`. The suite also causes stalls itself, since each new cluster writes 192 MiB of zeros to its journals.
+So tmpfs is now the default outside `tests/fault`, and the fault tests that accept no such error are marked `prefers_memory`. Those 43 tests and 57 others then passed with the same freezes of their temporary directory.
+A longer `write_timeout` was rejected, because it would hide a stall that KeelKV itself causes. The cost is that these tests no longer meet a real disk's latency. The checked histories of crashes, partitions and damaged disks still do.
+
 **Not reproduced.** The setups of `log/frozen_snapshot_upload_blocks_trimming` and `topology/site_client_loops_on_reused_port` each failed once, and their output was not kept.
 Each then passed 30 runs in a row under that load, and 16 and 100 runs with four and six clusters on two cores.

@@ -5,7 +5,7 @@ import shutil
 import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,9 @@ from harness.migration import Migration, StandaloneServer
 from harness.paths import find_memory_directory
 from harness.peers import REFERENCE_SERVER
 from history.checked_load import CheckedLoad
+
+# These files of a cluster remain after its test.
+KEPT_SUFFIXES = (".log", ".toml", ".jsonl")
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -33,20 +36,51 @@ def release_cluster(cluster: LocalCluster) -> None:
     cluster.close()
     print(cluster.read_process_logs())
     for path in cluster.directory.rglob("*"):
-        if path.is_file() and path.suffix not in (".log", ".toml", ".jsonl"):
+        if path.is_file() and path.suffix not in KEPT_SUFFIXES:
             path.unlink()
 
 
+@contextmanager
+def use_memory_directory(disk_directory: Path) -> Iterator[Path]:
+    """Yields a directory on tmpfs, whose process logs are finally copied to `disk_directory`.
+
+    Yields `disk_directory` itself if the machine has no suitable tmpfs.
+    """
+    if not (parent := find_memory_directory()):
+        yield disk_directory
+        return
+    with tempfile.TemporaryDirectory(prefix="pytest-cluster-", dir=parent) as name:
+        try:
+            yield Path(name)
+        finally:
+            for path in Path(name).rglob("*"):
+                if path.suffix in KEPT_SUFFIXES:
+                    destination = disk_directory / path.relative_to(name)
+                    destination.parent.mkdir(parents=True, exist_ok=True)
+                    shutil.copyfile(path, destination)
+
+
+def should_use_memory(test: pytest.Item) -> bool:
+    """All three sites share one disk, so its stall of `write_timeout` ends writes as UNCERTAIN.
+
+    Only fault tests and soak tests, which expect such errors, use the disk by default.
+    """
+    expects_errors = test.path.parent.name == "fault" or test.get_closest_marker("soak")
+    return not expects_errors or test.get_closest_marker("prefers_memory") is not None
+
+
 @pytest.fixture
-def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
+def start_cluster(
+    request: pytest.FixtureRequest, tmp_path: Path
+) -> Iterator[Callable[..., LocalCluster]]:
     """Returns a function that starts a cluster for this test, with the options of LocalCluster."""
     clusters: list[LocalCluster] = []
     with ExitStack() as cleanup:
+        parent = tmp_path
+        if should_use_memory(request.node):
+            parent = cleanup.enter_context(use_memory_directory(tmp_path))
 
-        def start(prefers_memory: bool = False, **options: Any) -> LocalCluster:
-            parent = tmp_path
-            if prefers_memory and (directory := find_memory_directory()):
-                parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=directory)))
+        def start(**options: Any) -> LocalCluster:
             cluster = LocalCluster(parent / f"cluster{len(clusters)}", **options)
             clusters.append(cluster)
             cleanup.callback(release_cluster, cluster)
@@ -90,7 +124,10 @@ def cluster(start_cluster: Callable[..., LocalCluster]) -> LocalCluster:
 def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """Returns a three-shard cluster for the tests of one module that inject no fault."""
     directory = tmp_path_factory.mktemp("shared")
-    with LocalCluster(directory / "cluster", shard_count=3) as running_cluster:
+    with (
+        use_memory_directory(directory) as parent,
+        LocalCluster(parent / "cluster", shard_count=3) as running_cluster,
+    ):
         yield running_cluster
     shutil.rmtree(directory)
 

@@ -84,8 +84,7 @@ def test_tokens_count_100000_increments_exactly(start_cluster, start_client, cli
 
 @pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
 def test_resharding_returns_no_error(start_cluster, start_client, client_name):
-    # Other programs' writes can stall a shared disk for longer than GLIDE's timeout of 250 ms.
-    cluster = start_cluster(shard_count=2, prefers_memory=True)
+    cluster = start_cluster(shard_count=2)
     client = start_client(client_name, "default", cluster.seed_addresses)
     client.set_limit(UNLIMITED)
     for shard_count in (4, 3):

@@ -9,6 +9,8 @@ import pytest
 from harness import SITES, Connection, ReplyError, wait_until
 from harness.resp import is_listening
 
+pytestmark = pytest.mark.prefers_memory
+
 # The bound that docs/operators/security.md states.
 USER_LEASE_S = 10
 ROUND_COUNT = 30

@@ -15,6 +15,8 @@ from harness.limits import MIB, check_peak_memory, record_write_failures
 from harness.paths import RELEASED_KEELKV
 from harness.thresholds import make_threshold_options
 
+pytestmark = pytest.mark.prefers_memory
+
 PLAYER_BYTES = 50_000
 KEYS_PER_PLAYER = 11
 DATA_NODES = ["data-a1", "data-b1", "data-c1"]
@@ -96,8 +98,7 @@ def test_promotion_rebuild_and_slot_move_on_nearly_full_nodes(start_cluster, tmp
 def test_commands_that_are_allowed_at_the_limit_expand_a_bounded_size(start_cluster):
     """The hashes would take twice the limit without compression."""
     cluster = start_cluster(
-        settings={"data_nodes.max_memory": "192MiB", "server.compress_after": "0s"},
-        prefers_memory=True,
+        settings={"data_nodes.max_memory": "192MiB", "server.compress_after": "0s"}
     )
     client = cluster.connect_to_primary()
     keys = [f"{{tag}}{index}" for index in range(6000)]

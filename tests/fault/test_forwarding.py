@@ -19,6 +19,8 @@ from harness.metrics import get_metrics_address, read_metrics
 from harness.paths import KEELKV, KEELKV_INSTRUMENTED, RELEASED_KEELKV
 from harness.resp import encode_command
 
+pytestmark = pytest.mark.prefers_memory
+
 
 def find_gateway(cluster, site, key="key"):
     """Returns the address that serves `key` to the clients of `site`."""

@@ -7,6 +7,8 @@ import pytest
 
 from harness import SITES, ReplyError, wait_until
 
+pytestmark = pytest.mark.prefers_memory
+
 VALUE_BYTES = 200_000
 # This exceeds the time after which a leader whose records do not commit steps down.
 OBSERVATION_S = 6

@@ -9,6 +9,8 @@ import pytest
 
 from harness import wait_until
 
+pytestmark = pytest.mark.prefers_memory
+
 # The controller would hand a shard back to a healthy preferred node after 5 s.
 OBSERVATION_S = 7
 

@@ -12,6 +12,8 @@ import pytest
 from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, find_key_in_slots, wait_until
 from harness.client_sites import find_gateway, get_site_addresses
 
+pytestmark = pytest.mark.prefers_memory
+
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 KEYS = [f"key{index}" for index in range(2000)]
 MAX_READ_GAP_S = 0.25

@@ -56,6 +56,7 @@ def send_slow_increments(address, connection_count, increment_count):
 
 
 @pytest.mark.parametrize("uses_site_addresses", [False, True], ids=["direct", "site"])
+@pytest.mark.prefers_memory
 def test_busy_worker_refuses_many_clients_but_no_bulk_load(start_cluster, uses_site_addresses):
     cluster = start_cluster()
     epochs = list_epochs(cluster)
@@ -72,6 +73,7 @@ def test_busy_worker_refuses_many_clients_but_no_bulk_load(start_cluster, uses_s
     assert list_epochs(cluster) == epochs
 
 
+@pytest.mark.prefers_memory
 def test_log_overload_is_refused_definitely(start_cluster):
     cluster = start_cluster(
         executable=KEELKV_INSTRUMENTED,

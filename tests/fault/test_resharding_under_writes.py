@@ -9,6 +9,8 @@ import pytest
 
 from harness import ReplyError, encode_command, find_key_in_slots
 
+pytestmark = pytest.mark.prefers_memory
+
 KEPT_KEY = find_key_in_slots(range(0, 512))
 MOVED_KEY = find_key_in_slots(range(16384 - 512, 16384))
 

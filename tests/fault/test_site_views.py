@@ -15,6 +15,8 @@ from harness.cluster_client import find_key_in_slots
 from harness.local_cluster import SITES
 from harness.info import read_info
 
+pytestmark = pytest.mark.prefers_memory
+
 
 def list_gateways(address):
     """Returns the address of each slot range's only node."""

@@ -8,6 +8,8 @@ import pytest
 
 from harness import Connection, ReplyError, wait_until
 
+pytestmark = pytest.mark.prefers_memory
+
 # It runs for ARGV[1] seconds between two writes.
 SPINNING_SCRIPT = """
 redis.call('INCR', KEYS[1])

@@ -10,6 +10,8 @@ import pytest
 from harness import Connection, ReplyError
 from harness.cluster_client import NOT_EXECUTED_CODES, ClusterClient
 
+pytestmark = pytest.mark.prefers_memory
+
 # Starting the commands that inject a fault can take longer than the default lease.
 LEASE = {"log.lease_duration": "2s"}
 

@@ -13,6 +13,8 @@ from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, compute_slot, e
 from harness.cluster_client import NOT_EXECUTED_CODES
 from harness.waiting import wait_until
 
+pytestmark = pytest.mark.prefers_memory
+
 SETTINGS = {"log.lease_duration": "5s", "server.write_timeout": "3s"}
 EXECUTION_WAIT_S = 0.2
 OBSERVATION_S = 1

@@ -92,6 +92,7 @@ def test_restart_with_this_release_keeps_every_write(previous_cluster, start_loa
     load.finish()
 
 
+@pytest.mark.prefers_memory
 def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, release, start_load):
     cluster = previous_cluster
     load = start_load(cluster)
@@ -125,6 +126,7 @@ def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, releas
 @pytest.mark.parametrize(
     "names", [["data-a1"], pytest.param(NODE_NAMES * 5, marks=pytest.mark.soak)], ids=["one", "all"]
 )
+@pytest.mark.prefers_memory
 def test_rolling_restart_of_this_release_fails_no_write(start_cluster, start_load, names):
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster, has_site_clients=True, **SLOT_BY_SLOT_OPTIONS)

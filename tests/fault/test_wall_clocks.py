@@ -10,6 +10,8 @@ from harness import Connection, ReplyError, wait_until
 from harness.metrics import get_metrics_address, read_metrics
 from harness.paths import KEELKV_INSTRUMENTED
 
+pytestmark = pytest.mark.prefers_memory
+
 HOUR_S = 3600
 # Covers rounding, and the delay of a clock sample on a busy machine.
 CLOCK_ERROR_MS = 1000
