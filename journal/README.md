@@ -212,6 +212,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [field-deadlines-compressed-before-finalization.md](field-deadlines-compressed-before-finalization.md): A restart before finalization took a multiple of `max_memory`.
 - [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
+- [election-outlasts-stalled-holder.md](election-outlasts-stalled-holder.md): An election waited only one second for the holder of acknowledged writes.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
 - [flush-of-many-scripts.md](flush-of-many-scripts.md): SCRIPT FLUSH failed with many scripts.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.

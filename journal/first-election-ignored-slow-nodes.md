@@ -15,6 +15,7 @@ The first two promises won. The seeds were dropped as soon as two members looked
 
 Until a copy has seen a leader, it watches all its seeds. It waits up to 1 s for their statuses, and up to 1 s for every connected member's promise.
 Counting the commits of every status instead was rejected, because a returning obsolete holder would block elections.
+The second timeout was itself a bug, and [a rule without one](election-outlasts-stalled-holder.md) has replaced it.
 
 ## Tests
 
@@ -22,4 +23,4 @@ Counting the commits of every status instead was rejected, because a returning o
 
 ## Cost
 
-The first election after all copies of a shard have restarted takes up to 1 s longer if a log node is down, and up to 2 s if one hangs.
+The first election after all copies of a shard have restarted takes up to 1 s longer if a log node is down.

@@ -78,6 +78,8 @@ class ForcedRecovery : public MutatedLogScenario {
 // A candidate that gives up asks every member for its status again.
 TEST_P(ForcedRecovery, WaitsForIntactMemberThatReportsLastAfterAbandonedCandidacy) {
   start_with_bug("bug_force_without_reachable_member");
+  // Otherwise the rule for a member with further records would wait for log-c1 too.
+  scope_.enable_bug("bug_trust_reconnected_member");
   wipe_two_members();
   set_delay_of_intact_member(50ms);
   get_session(kSiteA).force_recover({});

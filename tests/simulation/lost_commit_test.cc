@@ -32,6 +32,36 @@ class LostCommit : public MutatedLogScenario {
     for (const auto& node : cluster_->get_data_nodes()) node->kill();
   }
 
+  // Log-a1 has missed its move to log-a2, and the other two members are rolled back to before it.
+  void start_former_members_during_pause(Duration pause_duration) {
+    const std::array old_disks{get_log_node(kSiteB).copy_disk(), get_log_node(kSiteC).copy_disk()};
+    get_log_node(kSiteA).kill();
+    SimulatedLogNode& new_member = cluster_->find_log_node("log-a2");
+    get_session(kSiteA).replace_member(new_member.get_address());
+    run_for(2s);
+    for (const auto& node : cluster_->get_data_nodes()) node->kill();
+    for (const std::size_t index : {kSiteB, kSiteC}) {
+      get_log_node(index).restore_disk(old_disks[index - kSiteB]);
+      get_log_node(index).lose_power();
+    }
+    for (const auto& node : cluster_->get_log_nodes()) node->start();
+    run_for(1s);
+    new_member.pause_for(pause_duration);
+    restart_data_nodes();
+    run_for(pause_duration + 2500ms);
+  }
+
+  // Only log-a1 keeps running and has the last commit, which it does not know to be one.
+  void leave_last_commit_on_running_member() {
+    application_->set_workload_running(false);
+    run_for(1s);
+    const MachineImage image = get_log_node(kSiteB).copy_machine();
+    get_log_node(kSiteC).kill();
+    application_->set_workload_running(true);
+    stop_data_nodes_after_next_commit();
+    get_log_node(kSiteB).restore_machine(image);
+  }
+
   // Gives log-a1 and log-b1 a far higher epoch than that of log-c1, which is down.
   void skip_epochs() {
     for (int count = 0; count < 8; ++count) {
@@ -221,24 +251,17 @@ TEST_P(LostCommit, CopyBlocksElectionByWipedAndRolledBackMembers) {
   get_session(kSiteB).force_recover({});
 }
 
-// Log-a1 has missed its move to log-a2, and the other two members are rolled back to before it.
 TEST_P(LostCommit, FirstElectionWaitsForLogNodeThatKnowsLaterMembers) {
   start_with_bug("bug_elect_without_silent_node", {.log_nodes_per_site = 2});
-  const std::array old_disks{get_log_node(kSiteB).copy_disk(), get_log_node(kSiteC).copy_disk()};
-  get_log_node(kSiteA).kill();
-  SimulatedLogNode& new_member = cluster_->find_log_node("log-a2");
-  get_session(kSiteA).replace_member(new_member.get_address());
-  run_for(2s);
-  for (const auto& node : cluster_->get_data_nodes()) node->kill();
-  for (const std::size_t index : {kSiteB, kSiteC}) {
-    get_log_node(index).restore_disk(old_disks[index - kSiteB]);
-    get_log_node(index).lose_power();
-  }
-  for (const auto& node : cluster_->get_log_nodes()) node->start();
-  run_for(1s);
-  new_member.pause_for(500ms);
-  restart_data_nodes();
-  run_for(3s);
+  scope_.enable_bug("bug_elect_without_paused_witness");
+  start_former_members_during_pause(500ms);
+}
+
+TEST_P(LostCommit, FirstElectionWaitsForPausedWitness) {
+  start_with_bug("bug_elect_without_paused_witness", {.log_nodes_per_site = 2});
+  // This stands for a copy whose seeds are only the former members.
+  scope_.enable_bug("bug_elect_without_silent_node");
+  start_former_members_during_pause(8s);
 }
 
 TEST_P(LostCommit, UnobservedRestartNeedsThirdMember) {
@@ -304,20 +327,62 @@ TEST_P(LostCommit, FirstElectionWaitsForMemberThatHasNotAnswered) {
 
 TEST_P(LostCommit, FirstElectionWaitsForSlowPromise) {
   start_with_bug("bug_elect_without_slow_member");
+  scope_.enable_bug("bug_ignore_unobserved_records");
   hide_restarts();
-  application_->set_workload_running(false);
-  run_for(1s);
-  const MachineImage image = get_log_node(kSiteB).copy_machine();
-  get_log_node(kSiteC).kill();
-  application_->set_workload_running(true);
-  stop_data_nodes_after_next_commit();
+  leave_last_commit_on_running_member();
   get_log_node(kSiteA).kill();
-  get_log_node(kSiteB).restore_machine(image);
   for (const auto& node : cluster_->get_log_nodes()) node->start();
   run_for(1s);
   get_log_node(kSiteA).stall_disk_for(950ms);
   restart_data_nodes();
   run_for(3s);
+}
+
+// The restarted members resume their leases, so the new copy sees the dead leader as a live one.
+TEST_P(LostCommit, ElectionWaitsForHolderAfterResumedLeases) {
+  start_with_bug("bug_trust_reconnected_member");
+  scope_.enable_bug("bug_ignore_unobserved_records");
+  leave_last_commit_on_running_member();
+  cluster_->get_network().node_impairments["log-a1"].delay = 10ms;
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  get_data_node(kSiteB).start(*application_);
+  run_for(3s);
+  restart_data_nodes();
+}
+
+TEST_P(LostCommit, ElectionWaitsForHolderWithStalledDisk) {
+  start_with_bug("bug_elect_without_slow_member");
+  scope_.enable_bug("bug_ignore_unobserved_records");
+  leave_last_commit_on_running_member();
+  get_log_node(kSiteA).stall_disk_for(20s);
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  restart_data_nodes();
+  run_for(20s);
+}
+
+TEST_P(LostCommit, ElectionWaitsForHolderThatStopsAfterItsFirstStatus) {
+  start_with_bug("bug_ignore_unobserved_records");
+  leave_last_commit_on_running_member();
+  get_log_node(kSiteC).start();
+  get_log_node(kSiteA).stall_disk_for(20s);
+  restart_data_nodes();
+  run_for(2s);
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).start();
+  run_for(20s);
+  require(get_session(kSiteB).get_status().members[kSiteB].health == log::MemberHealth::kRecovering,
+          "the status explains why");
+  get_log_node(kSiteA).start();
+}
+
+TEST_F(LogScenario, NewCopiesElectWithoutStalledMemberThatHasNoFurtherRecord) {
+  start();
+  application_->set_workload_running(false);
+  run_for(1s);
+  get_log_node(kSiteC).stall_disk_for(10s);
+  restart_data_nodes();
+  application_->set_workload_running(true);
+  EXPECT_TRUE(commits_within(2s));
 }
 
 TEST_P(LostCommit, ElectionAfterRevertOutranksEpochsOfMissingMember) {

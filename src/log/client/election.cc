@@ -152,14 +152,27 @@ bool has_election_quorum(const Membership& membership, const MemberReports& repo
 }
 
 MemberFlags find_unverified_members(const MemberReports& reports, const MemberFlags& was_unobserved,
-                                    const MemberFlags& has_missed_time) {
+                                    const MemberFlags& has_missed_time,
+                                    const MemberPositions& unobserved_ends) {
   bool lacks_unobserved_member = false;
   bool has_had_leader = false;
+  Position reported_end;
+  Position missing_end;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     lacks_unobserved_member |= reports[index] == nullptr && was_unobserved[index];
     has_had_leader |= reports[index] != nullptr && reports[index]->state.followed_epoch > 0;
+    if (reports[index] == nullptr) {
+      missing_end = std::max(missing_end, unobserved_ends[index]);
+    } else {
+      reported_end = std::max(reported_end, reports[index]->end);
+    }
   }
   MemberFlags is_unverified{};
+  if (missing_end > reported_end && !reach_injection_point("bug_ignore_unobserved_records")) {
+    std::ranges::transform(reports, is_unverified.begin(),
+                           [](const LogStatus* status) { return status != nullptr; });
+    return is_unverified;
+  }
   for (std::size_t index = 0; lacks_unobserved_member && index < kMemberCount; ++index) {
     is_unverified[index] = has_had_leader && was_unobserved[index] && reports[index] != nullptr &&
                            (reports[index]->leader_epoch == 0 || has_missed_time[index]) &&
@@ -219,6 +232,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.is_required_ = input.is_required;
   election.was_unobserved_ = input.was_unobserved;
   election.has_missed_time_ = input.has_missed_time;
+  election.unobserved_ends_ = input.unobserved_ends;
   if (input.is_unreadable != MemberFlags{} ||
       !election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
       std::max(find_latest_end(proposed, reports), find_latest_end(proposed, predecessor_reports)) <
@@ -281,6 +295,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
                                 prepare.proposed_membership, reports, predecessor_reports));
   if (election.may_count_non_voting_member_ && !input.may_force) {
     election.select_witnesses(input.log_nodes, reports);
+    election.needs_all_witnesses_ = input.needs_all_witnesses;
   }
   return election;
 }
@@ -423,7 +438,7 @@ bool Election::has_quorum(const Electorate& electorate) const {
   // status verifies no other.
   const MemberFlags is_unverified = find_unverified_members(
       reach_injection_point("bug_verify_with_excluded_member") ? reports : counted, was_unobserved_,
-      has_missed_time_);
+      has_missed_time_, unobserved_ends_);
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     if (is_unverified[index]) membership[index].incarnation = 0;
   }
@@ -469,7 +484,7 @@ bool Election::has_witness_quorum() const {
   for (const Witness& witness : witnesses_) {
     if (!witness.has_answered) silent_sites.insert(witness.node.site);
   }
-  return silent_sites.size() <= kMemberCount - kQuorumSize;
+  return silent_sites.size() <= (needs_all_witnesses_ ? 0 : kMemberCount - kQuorumSize);
 }
 
 // After a loss of two members, the survivor's snapshot can be newer than any log.

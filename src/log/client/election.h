@@ -16,6 +16,7 @@ namespace keelkv::log {
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
 
 using MemberFlags = std::array<bool, kMemberCount>;
+using MemberPositions = std::array<Position, kMemberCount>;
 
 // The nodes that vote for the three sites.
 struct Electorate {
@@ -76,9 +77,11 @@ bool has_election_quorum(const Membership& membership, const MemberReports& repo
 
 // Returns the members that may have been reverted to before a commit that only a missing member
 // shares: they have restarted or missed time since they last had a leader, and the copy has
-// observed neither them nor the missing member without a gap.
+// observed neither them nor the missing member without a gap. All are unverified if none reaches
+// the missing member's element of `unobserved_ends`.
 MemberFlags find_unverified_members(const MemberReports& reports, const MemberFlags& was_unobserved,
-                                    const MemberFlags& has_missed_time);
+                                    const MemberFlags& has_missed_time,
+                                    const MemberPositions& unobserved_ends);
 
 // Returns the end of the most recent log in `reports` that is not obsolete.
 Position find_latest_end(const Membership& membership, const MemberReports& reports);
@@ -97,6 +100,7 @@ struct ElectionInput {
   bool may_force = false;
   MemberFlags is_unreadable{};             // A forced election adopts none of these members' logs.
   std::span<const NodeAddress> log_nodes;  // These are all log nodes of the cluster.
+  bool needs_all_witnesses = false;        // Otherwise those of one site may stay silent.
   LeaseEvidence lease_evidence;
   // The adopted log must reach this committed position, and those that the promisers know of.
   Position own_commit;
@@ -107,6 +111,7 @@ struct ElectionInput {
   std::array<bool, kMemberCount> is_required{};
   MemberFlags was_unobserved{};        // See MemberTracker::find_unobserved_members().
   MemberFlags has_missed_time{};       // See MemberTracker::find_members_with_missed_time().
+  MemberPositions unobserved_ends{};   // See MemberTracker::Peer::unobserved_end.
   UnixMilliseconds unix_time = 0;      // It is a lower bound for an epoch that skips others.
   std::uint64_t epoch_gap = 0;         // This is the number of epochs to skip.
   std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
@@ -187,11 +192,13 @@ class Election {
   MemberFlags is_unreadable_{};
   MemberFlags was_unobserved_{};
   MemberFlags has_missed_time_{};
+  MemberPositions unobserved_ends_{};
   Position own_commit_;
   bool is_by_leader_ = false;
   std::string node_name_;
   Epoch last_bypass_epoch_ = 0;
   bool may_count_non_voting_member_ = false;
+  bool needs_all_witnesses_ = false;
   std::vector<Witness> witnesses_;
   Epoch followed_epoch_ = 0;  // The highest among the members.
   std::optional<NodeAddress> conflicting_witness_;

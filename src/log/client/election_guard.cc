@@ -7,7 +7,7 @@
 namespace keelkv::log {
 namespace {
 
-// A third member that is connected and does not answer for this long counts as a further fault.
+// For this long after a reconnect, a lease that a reverted member reports may stem from its image.
 constexpr Duration kSuspicionDuration = 1s;
 constexpr Epoch kRandomEpochRange = 10'000;
 
@@ -21,15 +21,6 @@ void ElectionGuard::handle_connection_change(ConnectionId connection) {
 
 void ElectionGuard::handle_live_leader() {
   knows_latest_epoch_ = context_.get_environment().get_time() >= suspicion_end_;
-}
-
-bool ElectionGuard::start_first_suspicion(MonotonicTime now) {
-  if (members_.has_seen_leader() || std::exchange(has_started_first_suspicion_, true) ||
-      reach_injection_point("bug_elect_without_slow_member")) {
-    return false;
-  }
-  suspicion_end_ = now + kSuspicionDuration;
-  return true;
 }
 
 void ElectionGuard::record_won_election(const Election& election) {
@@ -73,7 +64,7 @@ void ElectionGuard::mark_conflicting_source(Position applied,
     member.has_conflicting_log = conflict && conflict->node_names.contains(member.node.name);
 }
 
-void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) const {
+void ElectionGuard::restrict_election(ElectionInput& input) const {
   input.missing_commit = loss_.missing;
   input.exclusion = find_inherited_exclusion(input.membership, input.reports);
   input.node_name = context_.get_options().node_name;
@@ -85,9 +76,8 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
     const MemberTracker::Peer* peer = members_.find_peer(member.node.name);
     return peer != nullptr && context_.is_connected(peer->connection.get_id());
   });
-  if (now < suspicion_end_ && !reach_injection_point("bug_trust_reconnected_member")) {
-    input.is_required = is_connected;
-  }
+  for (std::size_t index = 0; index < kMemberCount; ++index)
+    input.is_required[index] = is_connected[index] && may_hold_lost_commit(input, index);
   const bool is_member_missing = std::ranges::count(is_connected, false) > 0 ||
                                  (std::ranges::count(input.reports, nullptr) > 0 &&
                                   !reach_injection_point("bug_skip_epochs_only_if_disconnected"));
@@ -95,6 +85,21 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
       !reach_injection_point("bug_reuse_forgotten_epoch")) {
     input.epoch_gap = kMinEpochGap + (input.proposer + input.last_used_epoch) % kRandomEpochRange;
   }
+}
+
+bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t index) const {
+  if (reach_injection_point(members_.has_seen_leader() ? "bug_trust_reconnected_member"
+                                                       : "bug_elect_without_slow_member")) {
+    return false;
+  }
+  const MemberTracker::Peer& peer = *members_.find_peer(input.membership[index].node.name);
+  if (peer.withheld_status && context_.is_from_other_cluster(*peer.withheld_status)) return false;
+  // An election without its status would have to skip epochs.
+  if (!peer.status && !knows_latest_epoch_) return true;
+  MemberReports other_reports = input.reports;
+  other_reports[index] = nullptr;
+  return peer.is_checked_end_outdated ||
+         peer.checked_end > find_latest_end(input.membership, other_reports);
 }
 
 CommitLoss ElectionGuard::get_commit_loss() const {

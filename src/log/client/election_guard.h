@@ -16,9 +16,6 @@ class ElectionGuard {
   // Reverting a virtual machine breaks its connections, so a member is suspect after a reconnect.
   void handle_connection_change(ConnectionId connection);
   void handle_live_leader();
-  // Every member is suspect in the first election of a copy that has seen no leader. Call this when
-  // an election is possible. Returns whether the restrictions have changed.
-  bool start_first_suspicion(MonotonicTime now);
 
   void record_won_election(const Election& election);
   Epoch get_last_bypass_epoch() const { return last_bypass_epoch_; }
@@ -36,22 +33,21 @@ class ElectionGuard {
   void mark_conflicting_source(Position applied, std::vector<MemberStatus>& members) const;
 
   // Sets the fields of `input` that restrict an election beyond the quorum rules.
-  void restrict_election(ElectionInput& input, MonotonicTime now) const;
-  // Returns when the restrictions next change by themselves, or MonotonicTime::max().
-  MonotonicTime get_next_change_time(MonotonicTime now) const {
-    return now < suspicion_end_ ? suspicion_end_ : MonotonicTime::max();
-  }
+  void restrict_election(ElectionInput& input) const;
 
   CommitLoss get_commit_loss() const;
 
  private:
+  // Returns true if the connected member at `index` may have a record that the other two lack, and
+  // that one of them has acknowledged before a revert.
+  bool may_hold_lost_commit(const ElectionInput& input, std::size_t index) const;
+
   ClientContext& context_;
   const ShardId shard_id_;
   const MemberTracker& members_;
   MonotonicTime suspicion_end_ = MonotonicTime::min();
   // The copy has seen a live leader over its current connections, so it knows the latest epoch.
   bool knows_latest_epoch_ = false;
-  bool has_started_first_suspicion_ = false;
   CommitLoss loss_;
   Epoch last_bypass_epoch_ = 0;
 };

@@ -118,6 +118,9 @@ void MemberTracker::handle_connection_change(ConnectionId connection) {
   if (context_.is_connected(connection)) {
     peer->answered_time = peer->connection_time = now;
     peer->is_verified = false;
+    if (has_heard_from(connection) || !has_seen_leader_) {
+      for (Peer& other : peers_) other.is_checked_end_outdated = true;
+    }
     start_clock_check(now);
   } else if (std::exchange(peer->answered_time, MonotonicTime::max()) <= now - kMaxObservationGap &&
              !reach_injection_point("bug_ignore_observation_gap")) {
@@ -189,6 +192,7 @@ bool MemberTracker::update() {
   update_conflict();
   update_membership();
   update_peers();
+  record_checked_ends();
   start_observations();
   correct_clock_drift();
   next_observation_time_ = {};
@@ -303,7 +307,7 @@ MemberFlags MemberTracker::find_unverified_members(const MemberReports& reports)
                           [this](const Member& member) { return is_outvoted(member.node.name); }))
     return {};
   return log::find_unverified_members(reports, find_unobserved_members(),
-                                      find_members_with_missed_time());
+                                      find_members_with_missed_time(), get_unobserved_ends());
 }
 
 void MemberTracker::add_observations(ElectionInput& input) const {
@@ -317,6 +321,7 @@ void MemberTracker::add_observations(ElectionInput& input) const {
     is_complete &= !has_restarted || checked_reports[index] != nullptr;
   }
   if (!is_complete) input.was_unobserved.fill(true);
+  input.unobserved_ends = get_unobserved_ends();
   input.conflict = conflict_;
   input.has_missed_time = find_members_with_missed_time(
       !is_complete && !reach_injection_point("bug_trust_verification_before_clock_check"));
@@ -456,7 +461,8 @@ void MemberTracker::start_clock_check(MonotonicTime now) {
   clock_check_time_ = now;
   has_changed_ = true;
   schedule_watches();
-  for (const Peer& peer : peers_) {
+  for (Peer& peer : peers_) {
+    peer.is_end_check_due = true;
     const ConnectionId connection = peer.connection.get_id();
     if (context_.is_connected(connection)) context_.request_clock_sample(connection);
   }
@@ -513,6 +519,36 @@ MemberReports MemberTracker::get_checked_reports() const {
     count += reports[index] != nullptr;
   }
   return count >= kQuorumSize ? reports : MemberReports{};
+}
+
+void MemberTracker::record_checked_ends() {
+  if (!membership_) return;
+  const MemberReports reports = get_reports();
+  const MemberFlags has_missed_time = find_members_with_missed_time();
+  MemberFlags may_be_reverted = find_unobserved_members();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    may_be_reverted[index] &=
+        reports[index] == nullptr || reports[index]->leader_epoch == 0 || has_missed_time[index];
+  }
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] == nullptr) continue;
+    Peer& peer = get_peer((*membership_)[index]);
+    if (!peer.is_end_check_due || peer.reading.request_time < clock_check_time_) continue;
+    peer.is_end_check_due = peer.is_checked_end_outdated = false;
+    peer.checked_end = std::max(reports[index]->end, reports[index]->latest_commit);
+    if (may_be_reverted[(index + 1) % kMemberCount] || may_be_reverted[(index + 2) % kMemberCount])
+      peer.unobserved_end = peer.checked_end;
+  }
+}
+
+MemberPositions MemberTracker::get_unobserved_ends() const {
+  MemberPositions ends{};
+  std::ranges::transform(*membership_, ends.begin(), [this](const Member& member) {
+    const Peer* peer = find_peer(member.node.name);
+    // A forced recovery has given up the records of a member without an incarnation.
+    return peer == nullptr || member.incarnation == 0 ? Position{} : peer->unobserved_end;
+  });
+  return ends;
 }
 
 void MemberTracker::start_observations() {

@@ -45,6 +45,15 @@ class MemberTracker {
     // The copy has established, as a leader and since `connection_time`, that the node has
     // forgotten no commit of another leader.
     bool is_verified = false;
+    // This is the member's log end or latest known commit at the last clock check that it has
+    // answered. It covers every record that another member can have lost in an earlier revert.
+    Position checked_end;
+    bool is_end_check_due = true;
+    // The copy has started, or a node has reconnected, since `checked_end` was set.
+    bool is_checked_end_outdated = true;
+    // This is the last `checked_end` at which another member may have had an unobserved revert.
+    // Observing this member from then on does not show that those records are uncommitted.
+    Position unobserved_end;
   };
 
   MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
@@ -125,7 +134,7 @@ class MemberTracker {
   // leader last sent them its time. Their machines may have resumed from a memory image.
   MemberFlags find_members_with_missed_time(bool includes_verified = false) const;
   MemberFlags find_unverified_members(const MemberReports& reports) const;
-  // Sets `was_unobserved`, `has_missed_time` and `conflict` of `input`.
+  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends` and `conflict` of `input`.
   void add_observations(ElectionInput& input) const;
 
   // A leader sends nothing to a member, and counts none of its grants, while this returns true.
@@ -155,6 +164,8 @@ class MemberTracker {
   void handle_missed_time(MonotonicTime start_time, MonotonicTime now);
   // Returns the statuses of the members that have answered the last clock check, if a quorum has.
   MemberReports get_checked_reports() const;
+  void record_checked_ends();
+  MemberPositions get_unobserved_ends() const;
   void start_observations();
   void update_conflict();
   void correct_clock_drift();

@@ -155,6 +155,7 @@ class QuorumSession final : public LogSession {
   MonotonicTime leaderless_since_ =
       MonotonicTime::max();  // An election has been possible since this time.
   MonotonicTime backoff_end_;
+  MonotonicTime witness_deadline_ = MonotonicTime::max();
   std::optional<ForceRequest> force_request_;
   int failed_election_count_ = 0;
   int election_timeout_count_ = 0;

@@ -19,6 +19,8 @@ constexpr Duration kStartupRankDelay = 250ms;
 constexpr Duration kNewLogRankDelay = 1s;
 // A follower that lags campaigns once its feed has delivered nothing for this long.
 constexpr Duration kFeedWaitTimeout = 100ms;
+// A silent witness matters only if two members have lost data. It counts as down after this time.
+constexpr Duration kWitnessTimeout = 10s;
 
 }  // namespace
 
@@ -40,8 +42,7 @@ MonotonicTime QuorumSession::poll_follower(MonotonicTime now) {
     return next_election_check_time_;
   }
   if (applied_.lsn < status_.known_commit_lsn) next_election_check_time_ = now + kLagCheckInterval;
-  next_election_check_time_ = std::min(
-      {next_election_check_time_, consider_election(now), guard_.get_next_change_time(now)});
+  next_election_check_time_ = std::min({next_election_check_time_, consider_election(now)});
   return next_election_check_time_;
 }
 
@@ -138,6 +139,8 @@ void QuorumSession::require_snapshot(bool has_diverged) {
 // Campaigns if it is this copy's turn. Otherwise returns when that will be.
 MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   const bool may_force = force_request_ && force_request_->permits_election(now);
+  const bool needs_all_witnesses = !members_.has_seen_leader() && now < witness_deadline_ &&
+                                   !reach_injection_point("bug_elect_without_paused_witness");
   std::optional<Election> election;
   if (can_campaign() && members_.get_membership()) {
     ElectionInput input{.proposer = proposer_,
@@ -150,13 +153,10 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
     input.predecessor_reports = members_.get_predecessor_reports(input.membership);
     input.elected_epoch = members_.get_elected_epoch();
     input.own_commit = applied_;
+    input.needs_all_witnesses = needs_all_witnesses;
     if (may_force) skip_unreadable_logs(input);
-    guard_.restrict_election(input, now);
+    guard_.restrict_election(input);
     election = Election::plan(input);
-    if (election && election->get_epoch() > 1 && guard_.start_first_suspicion(now)) {
-      guard_.restrict_election(input, now);
-      election = Election::plan(input);
-    }
   }
   if (!election) {
     if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;
@@ -190,6 +190,10 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   reach_injection_point("log_election_started");
   candidacy_.emplace(context_, shard_id_, *std::move(election), now);
   candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
+  if (needs_all_witnesses && !candidacy_->get_election().get_witnesses().empty()) {
+    witness_deadline_ = std::min(witness_deadline_, now + kWitnessTimeout);
+    candidacy_deadline_ = std::min(candidacy_deadline_, witness_deadline_);
+  }
   return candidacy_->renew_promise_leases(now);
 }
 
