@@ -13,13 +13,18 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 from harness import KEELKV, encode_command
+from harness.paths import find_memory_directory
 
 EXECUTABLE = KEELKV
 # Python itself exits with 1 after an exception, and with 2 after a usage error.
 BROKEN_PROMISE_STATUS = 3
 IS_CONTROL = "--control" in sys.argv
+OUTPUT_TAIL_LINE_COUNT = 30
+# The last lines of each process of the stopped clusters, for the report of a failure.
+output_tails = []
 
 
 class SetupError(Exception):
@@ -35,7 +40,16 @@ NO_REPLY = ErrorReply("no reply")
 
 def run_main(main):
     """Runs `main`, which returns (promise_holds, description). An exception is a failed setup."""
-    promise_holds, description = main()
+    # All three sites share one disk, so no quorum avoids its stalls. Only the scripts about the
+    # log's storage need it.
+    if Path(sys.argv[0]).parent.name != "log":
+        tempfile.tempdir = find_memory_directory()
+    promise_holds = False
+    try:
+        promise_holds, description = main()
+    finally:
+        if not promise_holds:
+            print(*output_tails, sep="\n", flush=True)
     print(description)
     sys.exit(0 if promise_holds else BROKEN_PROMISE_STATUS)
 
@@ -164,6 +178,9 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
+        for path in sorted(Path(self.directory).glob("output/*.log")):
+            lines = path.read_text(errors="replace").splitlines()[-OUTPUT_TAIL_LINE_COUNT:]
+            output_tails.append("\n".join([f"==> {path}", *lines]))
         self.run_local("down", check=False)
         shutil.rmtree(self.directory, ignore_errors=True)
 
