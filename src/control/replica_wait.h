@@ -14,6 +14,10 @@ namespace keelkv::control {
 struct ReplicaWait {
   ShardId shard_id = 0;
   Lsn lsn = 0;
+  // These are the epochs of the primary's last committed and last appended record.
+  Epoch min_epoch = 0;
+  Epoch max_epoch = 0;
+  std::string primary_node = {};
   std::vector<std::string> nodes = {};
   std::size_t replica_count = 0;
   MonotonicTime deadline;

@@ -5,6 +5,18 @@ namespace {
 
 constexpr Duration kPollInterval = 1ms;
 
+// The LSN of a copy says nothing if it belongs to a log that a recovery has discarded.
+bool has_primary_history(const CopyStatus& copy, const ReplicaWait& wait, const ClusterView& view) {
+  const Epoch epoch = copy.commit_epoch;
+  // Release 0.3 reports no epoch.
+  if (epoch == 0 || (epoch >= wait.min_epoch && epoch <= wait.max_epoch)) return true;
+  // The epoch can rise during the wait.
+  const auto& local_copies = view.get_node(wait.primary_node).copies;
+  const auto local_copy = local_copies.find(wait.shard_id);
+  return epoch > wait.max_epoch && local_copy != local_copies.end() &&
+         local_copy->second.commit_epoch == epoch;
+}
+
 }  // namespace
 
 void ReplicaWaiter::add_wait(ReplicaWait wait) {
@@ -22,7 +34,7 @@ bool ReplicaWaiter::try_finish(const ReplicaWait& wait,
     if (!node.is_reachable || copy == node.copies.end() || copy->second.role == CopyRole::kLoading)
       continue;
     // The applied_lsn of a deposed primary includes records that it will undo.
-    if (copy->second.commit_lsn >= wait.lsn) {
+    if (copy->second.commit_lsn >= wait.lsn && has_primary_history(copy->second, wait, view_)) {
       ++applied_count;
     } else {
       lagging.push_back(name);

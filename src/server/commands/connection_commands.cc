@@ -171,6 +171,9 @@ void execute_wait(CommandContext& context) {
     control::ReplicaWait wait{
         .shard_id = port.find_shard()->get_id(),
         .lsn = port.find_shard()->get_last_write_lsn(),
+        .min_epoch = port.find_shard()->get_log_session().get_commit_position().epoch,
+        .max_epoch = port.find_shard()->get_log_session().get_epoch(),
+        .primary_node = port.get_node().self.name,
         .replica_count = static_cast<std::size_t>(std::max<std::int64_t>(replica_count, 0)),
         .deadline =
             MonotonicClock::now() +
