@@ -16,5 +16,7 @@ marks its cursors, and each side refuses the other's. Marking the cursors of the
 
 **Cost.** Two entries in the map. A later password no longer changes the seed.
 
-**Before finalization** no fix is possible: a node of release 0.3 takes its seed from its own file, and accepts any cursor. That release requires the same file on all data nodes, and
-[the manual](../docs/operators/security.md) says to finalize before changing it.
+**Before finalization,** each node must keep the seed of its own file, so a password change still made a scan miss keys. The mark therefore alternates now, and replaces the entry for the public seed. The controller records its seed
+with its mark, and a node with another seed takes the opposite mark. Such a scan gets an error (`clients/unfinalized_password_change_makes_scan_skip_keys`). So does a `SCAN` that continues on a node that was rolled back after the change, although its seed is equal.
+
+A node of release 0.3 marks no cursor, and reports no seed to its peers. If it gets the new file first, nothing tells its cursors from the old ones (`clients/previous_release_password_change_makes_scan_skip_keys`).

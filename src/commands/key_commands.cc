@@ -159,8 +159,8 @@ void execute_scan(CommandContext& context) {
   if (cursor != 0 && cursor / kStoreCursorCount != generation &&
       !reach_injection_point("bug_continue_scan_after_slot_change")) {
     throw_error(
-        "ERR invalid cursor: slots have moved during the scan, or the cluster got its first "
-        "password; scan every shard again");
+        "ERR invalid cursor: slots have moved during the scan, or password_file has changed; "
+        "scan every shard again");
   }
   // The port on which the scan began may have been given to another shard.
   if (cursor != 0 &&

@@ -34,8 +34,7 @@ std::uint64_t parse_table_cursor(std::string_view argument) {
   const std::uint64_t cursor = parse_scan_cursor(argument);
   const bool has_replaced_seed = cursor / kReplacedSeedBit == 1;
   if (cursor != 0 && has_replaced_seed != is_hash_seed_replaced) {
-    throw_error(
-        "ERR invalid cursor: the cluster's first password has changed the order; scan again");
+    throw_error("ERR invalid cursor: a new password_file has changed the order; scan again");
   }
   return has_replaced_seed ? cursor - kReplacedSeedBit : cursor;
 }

@@ -32,8 +32,8 @@ struct ScanOptions {
   }
 };
 
-// This is true if the hash seed has replaced that of a cluster without a password. Cursors then
-// differ from those of the former seed, which has another order. It is set before the first scan.
+// This alternates with each replacement of the cluster's hash seed, so that cursors differ from
+// those of the former seed, which has another order. It is set before the first scan.
 inline bool is_hash_seed_replaced = false;
 
 std::uint64_t parse_scan_cursor(std::string_view argument);

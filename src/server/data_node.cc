@@ -278,8 +278,7 @@ class DataNode final : public control::DataNodeHost {
     has_had_copy_ = !topology.local_copies.empty();
     const std::optional<std::uint64_t> seed = find_hash_seed(topology.settings);
     if (seed && *seed != store::key_hash_seed) store::key_hash_seed = *seed;
-    commands::is_hash_seed_replaced =
-        has_used_public_hash_seed(topology.settings) && (seed || !node_.password.empty());
+    commands::is_hash_seed_replaced = has_marked_cursors(topology.settings, store::key_hash_seed);
   }
 
   NodeContext& node_;

@@ -11,9 +11,10 @@
 namespace keelkv::server {
 namespace {
 
-// These entries of the settings table need ClusterVersion::k3, because release 0.3 ignores them.
+// This entry of the settings table needs ClusterVersion::k3, because release 0.3 ignores it.
 constexpr std::string_view kHashSeedKey = "hash-seed";
-constexpr std::string_view kPublicHashSeedKey = "used-public-hash-seed";
+// This entry has the controller's seed, and whether the cursors of that seed are marked.
+constexpr std::string_view kCursorMarkKey = "cursor-mark";
 
 using commands::Arguments;
 using control::EditSharedState;
@@ -95,6 +96,10 @@ Entries set_parameters(const control::ClusterMap& map, std::span<const std::stri
   return {{SharedTableId::kSettings, std::string(kParameterOverridesKey), encode(overrides)}};
 }
 
+std::string encode_cursor_mark(std::uint64_t seed, bool is_marked) {
+  return (is_marked ? '1' : '0') + encode(seed);
+}
+
 }  // namespace
 
 std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings) {
@@ -104,8 +109,11 @@ std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings
   return seed ? std::optional(*seed) : std::nullopt;
 }
 
-bool has_used_public_hash_seed(const control::SharedTable& settings) {
-  return settings.contains(kPublicHashSeedKey);
+bool has_marked_cursors(const control::SharedTable& settings, std::uint64_t seed) {
+  const auto entry = settings.find(kCursorMarkKey);
+  if (entry == settings.end()) return false;
+  const bool is_marked = entry->second.starts_with('1');
+  return entry->second == encode_cursor_mark(seed, is_marked) ? is_marked : !is_marked;
 }
 
 control::Requester make_requester(const User& user, const commands::CommandSpec& spec) {
@@ -177,14 +185,18 @@ Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
 }
 
 Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) const {
-  if (!hash_seed_ || map.get_version() < ClusterVersion::k3 || map.settings.contains(kHashSeedKey))
+  if (!hash_seed_ || map.get_version() < ClusterVersion::k2 || map.settings.contains(kHashSeedKey))
     return {};
+  Entries entries;
+  const std::uint64_t seed = hash_seed_->value;
+  const std::string mark = encode_cursor_mark(seed, has_marked_cursors(map.settings, seed));
+  const auto entry = map.settings.find(kCursorMarkKey);
+  if (entry == map.settings.end() || entry->second != mark)
+    entries.push_back({SharedTableId::kSettings, std::string(kCursorMarkKey), mark});
   // A seed that is no secret must not outlast the cluster's first password.
-  if (hash_seed_->is_secret) {
-    return {{SharedTableId::kSettings, std::string(kHashSeedKey), encode(hash_seed_->value)}};
-  }
-  if (has_used_public_hash_seed(map.settings)) return {};
-  return {{SharedTableId::kSettings, std::string(kPublicHashSeedKey), "1"}};
+  if (hash_seed_->is_secret && map.get_version() >= ClusterVersion::k3)
+    entries.push_back({SharedTableId::kSettings, std::string(kHashSeedKey), encode(seed)});
+  return entries;
 }
 
 Result<Entries> SharedStateEditor::plan_edit(const control::ClusterMap& map, Lsn map_lsn,

@@ -16,8 +16,9 @@ Result<control::EditSharedState> make_set_parameters_edit(commands::Arguments ar
 
 // Returns the seed of all hash tables, if the cluster has recorded one.
 std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings);
-// Returns whether the cluster has run without a password before it recorded a seed.
-bool has_used_public_hash_seed(const control::SharedTable& settings);
+// Returns whether the cursors of `seed` are marked. The result alternates with each change of the
+// cluster's seed.
+bool has_marked_cursors(const control::SharedTable& settings, std::uint64_t seed);
 
 struct HashSeed {
   std::uint64_t value = 0;

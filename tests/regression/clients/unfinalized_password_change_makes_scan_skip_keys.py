@@ -9,8 +9,6 @@ from harness.paths import KEELKV
 from regression.clients.unfinalized_scan import check_scan_after_password_change
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "before cluster version 3, each node derives its hash seed from its password_file"
-
 
 def main():
     return check_scan_after_password_change([("data-b1", KEELKV)])
