@@ -9,6 +9,7 @@
 #include "commands/command_context.h"
 #include "commands/command_error.h"
 #include "commands/log_space.h"
+#include "resp/reply_parser.h"
 #include "server/executor/access_policy.h"
 
 namespace keelkv::server {
@@ -42,9 +43,9 @@ struct RequestRun {
 
   void run_command_with_token() const {
     const IdempotencyToken token(transaction, request, reply.get_protocol());
-    if (const std::optional<std::string_view> first_reply = token.find_reply()) {
+    if (const std::optional<commands::TokenValue> stored = token.find_reply()) {
       environment.record_token_replay();
-      reply.write_raw(*first_reply);
+      reply.write_raw(stored->reply);
       return;
     }
     const std::optional<std::string_view>& watched_key = request.token->watched_key;
@@ -60,12 +61,18 @@ struct RequestRun {
   }
 
   void run_and_store_reply(const IdempotencyToken& token) const {
-    const std::size_t reply_begin = reply.get_position();
+    std::size_t reply_begin = reply.get_position();
     const store::Transaction::Savepoint savepoint = transaction.get_savepoint();
+    const std::uint8_t version = get_token_version(request.token->cluster_version);
+    // The token stores `earlier_replies`, and the output from `reply_begin` on.
+    std::string earlier_replies;
     bool has_error = false;
     const auto execute = [&](const commands::CommandSpec& spec, commands::Arguments arguments) {
       const std::size_t position = reply.get_position();
+      const bool is_omitted = is_omitted_from_token(spec, version);
+      if (is_omitted) earlier_replies += reply.get_bytes_since(reply_begin);
       environment.execute_nested_command(spec, arguments, &transaction);
+      if (is_omitted) reply_begin = reply.get_position();
       const std::string_view result = reply.get_bytes_since(position);
       has_error |= request.is_block() ? is_refusal(result) : result.starts_with('-');
     };
@@ -75,8 +82,9 @@ struct RequestRun {
     // An error that changed nothing leaves the token unused, so that EVAL may follow NOSCRIPT.
     if (has_error && !transaction.has_requested_write(savepoint)) return;
     const std::int64_t lifetime_ms = 1000 * request.token->lifetime_seconds;
-    token.store_reply(reply.get_bytes_since(reply_begin),
-                      environment.compute_token_deadline(transaction, lifetime_ms));
+    std::string_view replies = reply.get_bytes_since(reply_begin);
+    if (!earlier_replies.empty()) replies = earlier_replies.append(replies);
+    token.store_reply(replies, environment.compute_token_deadline(transaction, lifetime_ms));
   }
 
   void run_block() const {
@@ -88,15 +96,32 @@ struct RequestRun {
   // The token is checked before the watches, which the first execution has invalidated.
   void run_block_with_token() const {
     const IdempotencyToken token(transaction, request, reply.get_protocol());
-    if (const std::optional<std::string_view> first_replies = token.find_reply()) {
+    if (const std::optional<commands::TokenValue> stored = token.find_reply()) {
       environment.record_token_replay();
       reply.write_array_header(1 + request.block.size());
       reply.write_simple_string("DUPLICATE");
-      reply.write_raw(*first_replies);
+      replay_block(*stored);
     } else if (may_run_block()) {
       reply.write_array_header(1 + request.block.size());
       reply.write_ok();
       run_and_store_reply(token);
+    }
+  }
+
+  void replay_block(const commands::TokenValue& stored) const {
+    const auto is_omitted = [&](const QueuedCommand& command) {
+      return is_omitted_from_token(*command.spec, stored.version);
+    };
+    std::string_view replies = stored.reply;
+    if (std::ranges::none_of(request.block, is_omitted)) return reply.write_raw(replies);
+    for (const QueuedCommand& command : request.block) {
+      if (is_omitted(command)) {
+        environment.execute_nested_command(*command.spec, command.arguments.get(), &transaction);
+        continue;
+      }
+      const std::size_t reply_bytes = resp::ReplyFramer().find_reply_end(replies).byte_count;
+      reply.write_raw(replies.substr(0, reply_bytes));
+      replies.remove_prefix(reply_bytes);
     }
   }
 

@@ -38,6 +38,7 @@ std::uint64_t compute_fingerprint(const AtomicRequest& request, std::uint8_t ver
     fingerprint = compute_checksum(bytes, fingerprint);
   };
   visit_commands(request, [&](const CommandSpec& spec, Arguments arguments) {
+    if (is_omitted_from_token(spec, version)) return;
     fingerprint += arguments.size();
     const bool is_normalized =
         version >= TokenValue::kScopedVersion && spec.name.starts_with("eval");
@@ -105,6 +106,11 @@ std::uint8_t get_token_version(ClusterVersion cluster_version) {
                                                : TokenValue::kUnscopedVersion;
 }
 
+bool is_omitted_from_token(const CommandSpec& spec, std::uint8_t version) {
+  return version >= TokenValue::kWideScopeVersion && is_connection_command(spec) &&
+         !spec.has_flag(kNoAuth | kAdmin);
+}
+
 // The hash is cryptographic, so that no user can construct a collision with another's token.
 store::KeyName make_token_key(std::string_view token) {
   // Fetching the algorithm for each call would take longer than the hash.
@@ -137,7 +143,7 @@ IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const Atomic
       key_(make_token_key(request.token->name)),
       protocol_(std::to_underlying(protocol)) {}
 
-std::optional<std::string_view> IdempotencyToken::find_reply() const {
+std::optional<TokenValue> IdempotencyToken::find_reply() const {
   store::Key key = open_key(key_.name);
   if (!key.exists()) {
     key = open_key(request_.token->name);
@@ -160,7 +166,7 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
         "script");
   }
   reach_injection_point("server_token_replayed");
-  return value.reply;
+  return value;
 }
 
 void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds deadline) const {

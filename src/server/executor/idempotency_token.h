@@ -7,6 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "commands/command_spec.h"
+#include "commands/token_value.h"
 #include "store/key_name.h"
 #include "store/transaction.h"
 
@@ -37,6 +38,10 @@ TokenRequest parse_token_request(commands::Arguments arguments, ClusterVersion c
 // Returns the newest format of a token that every node reads.
 std::uint8_t get_token_version(ClusterVersion cluster_version);
 
+// Returns whether a token of `version` leaves `spec` out of its fingerprint and its reply. Such a
+// command concerns only its connection, so a gateway does not forward it, and a resend executes it.
+bool is_omitted_from_token(const commands::CommandSpec& spec, std::uint8_t version);
+
 // Returns the key of a token, whose name is a hash of `token`. Version 1 used `token` itself.
 store::KeyName make_token_key(std::string_view token);
 
@@ -60,8 +65,8 @@ class IdempotencyToken {
   IdempotencyToken(store::Transaction& transaction, const AtomicRequest& request,
                    resp::Protocol protocol);
 
-  // Returns the reply of the first execution, if there was one. Throws if its request differed.
-  std::optional<std::string_view> find_reply() const;
+  // Returns what the first execution stored, if there was one. Throws if its request differed.
+  std::optional<commands::TokenValue> find_reply() const;
   void store_reply(std::string_view reply, UnixMilliseconds deadline) const;
 
  private:
