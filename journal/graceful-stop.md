@@ -47,5 +47,6 @@ game reloads its slot map across those stops. Operators can avoid the case by mo
 ## Limits
 
 - A request can still cross the close of a quiet connection. The chance is about the remaining rate, below one a second, times the round trip. One pipeline did in those 60 stops, so the soak test can fail.
+  `clients/request_crosses_close_of_stopping_node` is an expected failure.
 - So can a request that a client sends, without waiting for the earlier reply, just as the last turn ends.
 - A blocking client that never checks an idle connection fails on its next use, whenever the node has exited.
