@@ -188,6 +188,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
 - [dictionaries-keep-deleted-values.md](dictionaries-keep-deleted-values.md): Dictionaries kept fragments of deleted values.
 - [digest-ignores-list-order.md](digest-ignores-list-order.md): The digest ignored the order of a list.
+- [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
@@ -295,6 +296,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
 - [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
+- [reply-off-sends-queued.md](reply-off-sends-queued.md): CLIENT REPLY OFF sent QUEUED for a subscription command.
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
 - [restore-fails-at-script-limit.md](restore-fails-at-script-limit.md): An archive with over 100,000 scripts could not be restored.
@@ -336,6 +338,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [tls-close-notify-ignored.md](tls-close-notify-ignored.md): Bug: a node ignored TLS close_notify.
 - [tls-encrypts-whole-replies.md](tls-encrypts-whole-replies.md): Bug: a large TLS reply was encrypted at once.
 - [token-archived-during-repair.md](token-archived-during-repair.md): A repair kept the token of a write that was archived while it ran.
+- [token-block-with-connection-command.md](token-block-with-connection-command.md): A token's block with CLIENT SETNAME could not be resent to another address.
 - [token-of-refused-block.md](token-of-refused-block.md): The token of a block stored a script's refusal.
 - [token-replay-by-another-user.md](token-replay-by-another-user.md): A token gave a script's reply to another user.
 - [token-scope-inexact.md](token-scope-inexact.md): A repair misjudged which keys a token had written.
@@ -360,6 +363,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [users-with-many-patterns.md](users-with-many-patterns.md): Users with many key patterns made ACL changes time out.
 - [verify-misses-differences.md](verify-misses-differences.md): `migration verify` missed two kinds of difference.
 - [wait-counts-deposed-primary.md](wait-counts-deposed-primary.md): WAIT counted a deposed primary.
+- [wait-counts-diverged-replica.md](wait-counts-diverged-replica.md): WAIT counted a replica of a discarded log.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.
 - [writes-on-full-log-disks.md](writes-on-full-log-disks.md): Writes on full log disks took the space that recovery needs.
 - [xread-resend-skips-entries.md](xread-resend-skips-entries.md): Bug: a resent XREAD with `$` skipped entries.

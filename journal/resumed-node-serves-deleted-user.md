@@ -32,6 +32,17 @@ A node that reaches no log node then serves for 10 s by its own clock, as docume
 ## Findings of an independent model tester of this fix
 
 If the site was cut off before the suspension, and the node's wall clock differs from its log node's by over 2 ms, the time is already disputed. `SuspensionDetector` then sees no transition at the resume.
-`documented/earlier_clock_dispute_hides_suspension` is an expected failure. A fix that has not been tried: expose the single vote's offset and request time in `ShardTime`, and follow them while the time is disputed.
+A node that reached no log node served the deleted user too, and delivered its peers' new messages to that user's subscriber.
 
-A client that pipelined `PING` and `PUBLISH` to a gateway, and closed without reading, lost 30 of 30 messages, and none on the primary. Messages may be lost, but the new wait is the likely cause.
+**Fix.** A cluster with stored users no longer trusts the local clock. Without a fresh, undisputed sample, or after a detection, a request waits up to 2 s for a confirmation of the users, and is then refused.
+Peers close their channels to a suspended node, so a later message arrives on a new channel. The control thread holds up to 16 MiB of messages until a confirmation that began after the newest channel was accepted.
+
+**Cost.** In such a cluster, a node that is cut off refuses replica reads, `PUBLISH` and administrative commands after 1 s instead of 10 s, unless it reaches a log node whose clock agrees. The first message on a new channel can wait for a round trip.
+
+**Tests** in `documented`: `earlier_clock_dispute_hides_suspension`, `resumed_node_without_log_serves_deleted_user` and `resumed_node_delivers_to_deleted_user`.
+
+**What remains.** A cluster without stored users keeps the old rule, so its first change, a restriction of `default`, can be missed (`resumed_node_misses_first_acl_change`).
+The new rule would close that too, but would take 9 s of replica reads in each partition from every cluster that never uses ACLs.
+Keyspace events on a site address are not held. Their stream starts only after a log node has answered, but that one need not be a member of the system log. This has not been reproduced.
+
+The first fix also [lost the messages of clients that close at once](disconnect-loses-waiting-publish.md).

@@ -231,8 +231,21 @@ void ControlNode::handle_command(CopyCommand command) {
     send_command(std::move(command));
 }
 
+// Peers close their channels to a suspended node. A message from after a revocation that this node
+// has missed therefore arrives on a new channel, and waits until the users are confirmed.
 void ControlNode::handle_broadcast(Broadcast message) {
-  if (peers_.accept_broadcast(message)) host_.deliver_broadcast(std::move(message.payload));
+  if (!peers_.accept_broadcast(message)) return;
+  const MonotonicTime accept_time = service_.get_last_accept_time();
+  if (held_broadcasts_.empty() &&
+      (confirmed_time_ >= accept_time || system_log_.get_map().users.empty())) {
+    return host_.deliver_broadcast(std::move(message.payload));
+  }
+  constexpr std::size_t kMaxHeldBytes = 16 * kMiB;
+  if (held_broadcast_bytes_ >= kMaxHeldBytes) return;
+  if (held_broadcasts_.empty() || held_broadcasts_.back().accept_time < accept_time)
+    confirm_map({}, [](bool) {});
+  held_broadcast_bytes_ += sizeof(HeldBroadcast) + message.payload.size();
+  held_broadcasts_.push_back({accept_time, std::move(message.payload)});
 }
 
 void ControlNode::send_to_shard(ShardId shard_id, std::string message) {
@@ -346,6 +359,12 @@ void ControlNode::publish_confirmation(MonotonicTime time) {
   if (has_unpublished_map()) run_update();
   confirmed_time_ = time;
   host_.apply_confirmation(time);
+  while (!held_broadcasts_.empty() && held_broadcasts_.front().accept_time <= time) {
+    std::string& payload = held_broadcasts_.front().payload;
+    held_broadcast_bytes_ -= sizeof(HeldBroadcast) + payload.size();
+    host_.deliver_broadcast(std::move(payload));
+    held_broadcasts_.pop_front();
+  }
 }
 
 void ControlNode::poll_system_shard() {

@@ -2,6 +2,7 @@
 // posts to it.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -69,6 +70,11 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void create_system_log(StatusCallback callback);
 
  private:
+  struct HeldBroadcast {
+    MonotonicTime accept_time;  // Its channel was accepted no later than this.
+    std::string payload;
+  };
+
   MonotonicTime get_time() const override { return MonotonicClock::now(); }
   void request_poll() override { poll_hook_.schedule(); }
   void send_request(const std::string& node, PeerRequest request, Duration timeout,
@@ -132,6 +138,8 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   io::Timer poll_timer_;
   io::IterationHook poll_hook_;
   ConditionWaiter waiter_;
+  std::deque<HeldBroadcast> held_broadcasts_;
+  std::size_t held_broadcast_bytes_ = 0;
   ReplicaWaiter replica_waiter_{loop_, view_, std::bind_front(&ControlNode::refresh_node, this)};
   ControlService service_;
   PeerConnections peers_;

@@ -36,6 +36,7 @@ void ControlService::accept_channel(const std::string& node,
   // The node's previous channel may be half open, after a power loss or a partition.
   std::erase_if(peers_, [&node](const auto& entry) { return entry.second.node == node; });
   const ChannelId id = next_channel_id_++;
+  last_accept_time_ = MonotonicClock::now();
   channel->set_callbacks(
       {.handle_frame = [this, id](std::string_view frame) { handle_frame(id, frame); },
        .handle_close = [this, id](const Error&) { close_channel(id); }});

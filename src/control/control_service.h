@@ -30,6 +30,8 @@ class ControlService {
 
   void send_status(const std::set<std::string>& subscribers, NodeStatus status);
 
+  MonotonicTime get_last_accept_time() const { return last_accept_time_; }
+
  private:
   using ChannelId = std::uint64_t;
 
@@ -48,6 +50,7 @@ class ControlService {
   const Callbacks callbacks_;
   std::map<ChannelId, Peer> peers_;
   ChannelId next_channel_id_ = 0;
+  MonotonicTime last_accept_time_ = MonotonicTime::min();
   std::unique_ptr<io::PeerListener> listener_;
 };
 

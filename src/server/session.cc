@@ -91,7 +91,14 @@ void Session::handle_final_input(std::string_view input) {
   update_flow_control(/*is_input_exhausted=*/false);
 }
 
-void Session::handle_close(const Error& /*error*/) { port_.destroy_session(get_id()); }
+// A client may send PUBLISH and close at once, so that an earlier reply resets the connection.
+void Session::handle_close(const Error& /*error*/) {
+  const bool awaits_turn = has_waiting_requests_ && can_execute() && !is_waiting() &&
+                           !large_request_ && input_.get_size() <= kUnreservedBufferBytes;
+  if (is_closing_ || (!is_awaiting_lease() && !awaits_turn)) return port_.destroy_session(get_id());
+  is_disconnected_ = has_left_during_wait_ = true;
+  close_after_input();
+}
 
 bool Session::handle_end_of_input() {
   close_after_input();
@@ -135,7 +142,10 @@ void Session::release_replies() {
   if (is_aborted_) return;
   if (ForwardedClient* client = find_forwarded_client()) return client->send_replies();
   shard::ReplyGate& gate = get_output().get_gate();
-  if (!gate.is_empty()) {
+  if (is_disconnected_) [[unlikely]] {
+    std::string discarded_output;
+    gate.release_replies(discarded_output);
+  } else if (!gate.is_empty()) {
     const std::size_t byte_count =
         connection_->append_output([&gate](std::string& output) { gate.release_replies(output); });
     port_.get_statistics().output_bytes += byte_count;
@@ -143,13 +153,13 @@ void Session::release_replies() {
       port_.get_worker().get_scheduler().get_tracer().record_release(*this, byte_count);
     }
   }
-  socket_queued_bytes_ = connection_->get_queued_bytes();
+  socket_queued_bytes_ = is_disconnected_ ? 0 : connection_->get_queued_bytes();
   if (GatewayClient* client = find_gateway_client()) client->flush(is_output_full());
   if (!gate.is_empty()) return;
   get_output().forget_released_replies();
   if (is_closing_ && !expects_callback() &&
       (!has_forwarded_request() || find_gateway_client()->is_abandoned()))
-    connection_->close_after_flush();
+    is_disconnected_ ? abort() : connection_->close_after_flush();
 }
 
 void Session::update_flow_control(bool is_input_exhausted) {
@@ -170,7 +180,7 @@ void Session::update_flow_control(bool is_input_exhausted) {
     account_buffers(buffer_bytes);
   }
   // A gateway's credits bound the input of a forwarded client.
-  if (connection_)
+  if (connection_ && !is_disconnected_)
     connection_->set_input_paused(input_memory_wait_ ||
                                   (!is_input_exhausted && input_.get_size() >= max_input_bytes));
 }

@@ -188,6 +188,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   ClientPort& port_;
   bool is_closing_ = false;
   bool is_aborted_ = false;
+  bool is_disconnected_ = false;  // The received requests still execute, without replies.
   bool has_input_ended_ = false;
   bool is_end_of_input_pending_ = false;
   bool closes_after_input_ = false;  // `has_input_ended_` implies this.

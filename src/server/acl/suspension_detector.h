@@ -48,6 +48,13 @@ class SuspensionDetector {
     return now < detection_time_ + kVerificationTimeout ? detection_time_ : MonotonicTime::min();
   }
 
+  // Like get_detection_time(), but it never relies on the local clock: without a later sample, it
+  // assumes a suspension just before `arrival_time`.
+  MonotonicTime get_min_lease_time(MonotonicTime arrival_time) const {
+    return sample_request_time_ > arrival_time ? detection_time_
+                                               : std::max(detection_time_, arrival_time);
+  }
+
  private:
   MonotonicTime sample_request_time_ = MonotonicTime::min();
   MonotonicTime detection_time_ = MonotonicTime::min();

@@ -117,7 +117,7 @@ bool ClientExecutor::require_current_users(const CommandSpec& spec, Arguments ar
   return decision == Decision::kProceed;
 }
 
-bool ClientExecutor::require_valid_lease(const CommandSpec& spec) {
+bool ClientExecutor::require_valid_lease(const CommandSpec& spec, std::optional<Slot> slot) {
   PortExecutor& port = get_port_executor();
   if (forwarded_client_ != nullptr) return true;
   const CommandQueue* const queue = spec.has_flag(kExecutesQueue) ? find_command_queue() : nullptr;
@@ -135,8 +135,15 @@ bool ClientExecutor::require_valid_lease(const CommandSpec& spec) {
   const std::optional<MonotonicTime> min_time = await_min_lease_time();
   if (!min_time) return false;
   if (port.get_context().users.get_confirmed_time() >= *min_time) return true;
+  MonotonicTime deadline = *min_time + SuspensionDetector::kVerificationTimeout;
+  if (!port.get_topology().users.empty()) {
+    shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
+    time_wait.record_arrival_time(read_clock());
+    deadline = *time_wait.find_arrival_time() + SuspensionDetector::kVerificationTimeout;
+    if (read_clock() >= deadline) return reject_request(&spec, describe_unconfirmed_users(slot));
+  }
   state_.enter_state(kAuthorizing);
-  port.confirm_users(get_id(), *min_time + SuspensionDetector::kVerificationTimeout - read_clock());
+  port.confirm_users(get_id(), deadline - read_clock());
   return false;
 }
 
@@ -164,6 +171,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     tracker_->begin_request(*spec, arguments);
   }
   has_checked_moves_ &= is_waiting();
+  is_awaiting_lease_ = false;
   state_.enter_state(kExecuting);
   const std::size_t reply_begin = get_reply().get_position();
   set_last_request_time(now);
@@ -252,7 +260,8 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     return false;
   }
   if ((spec.handler == nullptr || get_port_executor().get_role() != shard::Role::kPrimary) &&
-      !require_valid_lease(spec)) {
+      !require_valid_lease(spec, slot)) {
+    is_awaiting_lease_ = !state_.is_in(kExecuting);
     return false;
   }
   if (spec.handler != nullptr) [[likely]] {

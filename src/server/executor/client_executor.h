@@ -29,6 +29,8 @@ class ClientExecutor : public RequestRunner {
                                       commands::Arguments arguments);
 
   bool has_used_key() const { return has_used_key_; }
+  // Returns whether the current request waits in require_valid_lease().
+  bool is_awaiting_lease() const { return is_awaiting_lease_; }
 
   // Delays the next request until this node's users are current. Precondition: the state is kIdle.
   void wait_for_current_users();
@@ -57,8 +59,8 @@ class ClientExecutor : public RequestRunner {
   // started their confirmation.
   bool require_current_users(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Returns false if the request needs no confirmation of leadership, and must first wait for
-  // another machine to show that the lease on the users holds.
-  bool require_valid_lease(const commands::CommandSpec& spec);
+  // another machine to show that the lease on the users holds. It refuses the request if none does.
+  bool require_valid_lease(const commands::CommandSpec& spec, std::optional<Slot> slot);
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
   // Returns false if `spec` covers the whole keyspace and the client may have missed a change of
@@ -70,6 +72,7 @@ class ClientExecutor : public RequestRunner {
                                         commands::Arguments arguments);
 
   bool has_used_key_ = false;
+  bool is_awaiting_lease_ = false;
   // This is the shard's last slot move that the client has been able to take into account.
   std::optional<shard::MoveId> known_move_id_;
   // A refusal on this connection has followed the cluster's moves with lower ids.

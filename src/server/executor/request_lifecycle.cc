@@ -42,19 +42,25 @@ bool RequestLifecycle::check_wait_limit() {
 std::optional<MonotonicTime> RequestLifecycle::await_min_lease_time() {
   if (!get_port_executor().get_context().detects_suspensions) return MonotonicTime::min();
   shard::ReplyGate& gate = get_output().get_gate();
+  // Only a cluster without stored users trusts the local clock if no node answers.
+  const bool has_stored_users = !get_port_executor().get_topology().users.empty();
   // A port without a copy has no samples, so it assumes a suspension before each arrival.
   if (get_port_executor().find_shard() == nullptr) {
     gate.get_time_wait().record_arrival_time(read_clock());
     const MonotonicTime time = *gate.get_time_wait().find_arrival_time();
-    return read_clock() < time + SuspensionDetector::kVerificationTimeout ? time
-                                                                          : MonotonicTime::min();
+    return has_stored_users || read_clock() < time + SuspensionDetector::kVerificationTimeout
+               ? time
+               : MonotonicTime::min();
   }
   // With a stopped clock, no sample is later than the arrival, and no timeout would end the wait.
   if (get_shard().is_local_clock_stopped()) return MonotonicTime::min();
   const SuspensionDetector& detector = get_port_executor().update_suspension_detector();
   const MonotonicTime now = get_shard().get_refresh_time();
-  if (!detector.needs_sample(gate.get_time_wait().find_arrival_time().value_or(now), now))
-    return detector.get_detection_time(now);
+  const MonotonicTime arrival_time = gate.get_time_wait().find_arrival_time().value_or(now);
+  if (!detector.needs_sample(arrival_time, now)) {
+    return has_stored_users ? detector.get_min_lease_time(arrival_time)
+                            : detector.get_detection_time(now);
+  }
   get_shard().wait_for_clock_sample(gate);
   state_.enter_state(kWaiting);
   return std::nullopt;
@@ -106,12 +112,12 @@ void RequestLifecycle::publish_messages(shard::Dependency dependency) {
 }
 
 void RequestLifecycle::discard_muted_reply(std::size_t reply_begin) {
-  if (const std::string_view reply = get_reply().get_bytes_since(reply_begin);
-      reply.starts_with('-'))
-    handle_error_reply(reply);
-  if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
-    get_reply().truncate(reply_begin);
-  }
+  const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+  if (reply.starts_with('-')) handle_error_reply(reply);
+  const bool is_confirmation = last_command_ != nullptr &&
+                               last_command_->has_flag(kIgnoresReplyMode) &&
+                               !reply.starts_with('-') && find_command_queue() == nullptr;
+  if (!is_confirmation) get_reply().truncate(reply_begin);
 }
 
 void RequestLifecycle::delegate_request() {

@@ -13,8 +13,6 @@ import time
 from regression.documented.cluster_helpers import Clocks, SmallCluster, call_checked, get_site
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "a clock dispute that began earlier hides the suspension"
-IS_RACE_DEPENDENT = True
 REQUESTS = [("GET", "key"), ("PUBLISH", "channel", "revoked")]
 
 

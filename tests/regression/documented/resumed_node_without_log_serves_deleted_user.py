@@ -6,9 +6,6 @@ See resumed_node.py for the steps.
 from regression.documented.resumed_node import delete_user_during_suspension
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "resumed node without a log node serves deleted user"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     return delete_user_during_suspension(isolates_site=True, kills_log_node=True)
