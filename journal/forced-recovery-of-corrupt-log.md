@@ -14,5 +14,4 @@ Truncating the log on its node was rejected, because that would delete the reada
 
 **Tests.** `ForcedRecovery.ContinuesBeforeCorruptEntryOnceReplicaIsSaved` and `KeepsCorruptLogOfRequiredMember`, each with a deliberate bug, and `log/forced_recovery_of_corrupt_log_times_out`.
 
-**Limit.** If the only remaining snapshot is corrupt and the log is trimmed, no copy can load, because the entries before the snapshot are gone. `force-recover` times out, also when repeated,
-and reports damaged files that wait for repair. No fix has been tried. The expected failure `log/forced_recovery_of_corrupt_snapshot_times_out` shows that.
+**Limit.** If the only remaining snapshot is corrupt and the log is trimmed, no copy can load, because the entries before the snapshot are gone. [The command says so](forced-recovery-of-corrupt-snapshot.md).

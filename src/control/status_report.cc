@@ -57,6 +57,7 @@ Json describe_log_members(const ClusterView& view, ShardId shard_id) {
                        {"health", get_health_name(member.health)},
                        {"is_excluded", member.is_excluded},
                        {"is_unreadable", member.is_unreadable},
+                       {"is_snapshot_corrupt", member.is_snapshot_corrupt},
                        {"last_lsn", member.end.lsn},
                        {"snapshot_lsn", member.snapshot_lsn}});
   }

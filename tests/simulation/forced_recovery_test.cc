@@ -90,6 +90,23 @@ TEST_P(ForcedRecovery, WaitsForIntactMemberThatReportsLastAfterAbandonedCandidac
   set_delay_of_intact_member(0ms);
 }
 
+TEST_P(ForcedRecovery, RequestOutlastsSlowReplay) {
+  start_with_bug("bug_expire_force_request_during_replay");
+  wipe_two_members();
+  restart_data_nodes();
+  log::LogSession& session = get_session(kSiteA);
+  session.force_recover({});
+  for (int pause_count = 0; pause_count < 2; ++pause_count) {
+    const Lsn lsn = session.get_commit_lsn();
+    ASSERT_TRUE(cluster_->get_scheduler().run_until(
+        1s, [&] { return session.get_commit_lsn() > lsn; }, 1us));
+    session.pause_feed();
+    run_for(6s);
+    session.resume_feed();
+  }
+  require(commits_within(3s), "the shard recovers");
+}
+
 TEST_P(ForcedRecovery, WaitsForMemberThatRestartsDuringElection) {
   start_with_bug("bug_force_without_reachable_member");
   wipe_two_members();

@@ -62,6 +62,18 @@ bool lacks_primary(const Json& status, const std::string& name) {
   return log != nullptr && log->at(name == kSystemShardName ? "controller" : "primary").is_null();
 }
 
+// Returns whether no copy of the shard `name` can load. Two corrupt snapshots may add up to one.
+bool has_only_corrupt_snapshot(const Json& status, const std::string& name) {
+  if (name == kSystemShardName || !lacks_primary(status, name)) return false;
+  const Json& shard = *find_log_status(status, name);
+  const auto has_snapshot = [](const Json& member) { return member.at("snapshot_lsn") != 0; };
+  const auto is_corrupt = [](const Json& member) {
+    return member.value("is_snapshot_corrupt", false);
+  };
+  return shard.at("replicas").empty() && std::ranges::any_of(shard.at("log_members"), is_corrupt) &&
+         std::ranges::count_if(shard.at("log_members"), has_snapshot) == 1;
+}
+
 std::string describe_pending(std::size_t count, std::string_view what) {
   return count == 0 ? std::string() : fmt::format("{} {}", count, what);
 }
@@ -593,9 +605,13 @@ Status ClusterOperations::wait_for_handovers(const Json& reply) {
 Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
   RecoveryRun run(client_, required_nodes);
   KEELKV_RETURN_IF_ERROR(wait_until_done(std::bind_front(&RecoveryRun::advance, &run)));
-  const std::vector<std::string> names = run.list_shards(/*is_started=*/true);
+  std::vector<std::string> names = run.list_shards(/*is_started=*/true);
+  std::vector<std::string> corrupt_names;
   KEELKV_RETURN_IF_ERROR(wait_until_done(
-      [&names](const Json& status) {
+      [&](const Json& status) {
+        const auto is_corrupt = std::bind_front(has_only_corrupt_snapshot, std::cref(status));
+        std::ranges::copy_if(names, std::back_inserter(corrupt_names), is_corrupt);
+        std::erase_if(names, is_corrupt);
         return describe_pending(
             std::ranges::count_if(names, std::bind_front(lacks_primary, std::cref(status))),
             "shards have no primary; each needs two log members, and all that "
@@ -605,7 +621,14 @@ Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
       kElectionTimeout));
   if (!names.empty()) print_text(fmt::format("Recovered shards: {}.\n", fmt::join(names, ", ")));
   const std::vector<std::string> unsaved_names = run.list_shards(/*is_started=*/false);
-  if (unsaved_names.empty()) return {};
+  if (unsaved_names.empty()) {
+    if (corrupt_names.empty()) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "shard {} was not recovered: its only reachable snapshot is corrupt, and no "
+                      "reachable log has the earlier records. Start a log node that has another "
+                      "copy, or restore a backup",
+                      fmt::join(corrupt_names, ", "));
+  }
   return make_error(ErrorCode::kUnavailable,
                     "shard {} was not recovered: a replica has writes that no reachable log node "
                     "has or accepts. Keep the data nodes running, start a member that has the "

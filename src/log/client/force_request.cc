@@ -49,6 +49,11 @@ void ForceRequest::resume_expiry(MonotonicTime now) {
   if (expiry_time_ == MonotonicTime::max()) expiry_time_ = now + kForceDuration;
 }
 
+void ForceRequest::postpone_expiry(MonotonicTime now) {
+  if (now < expiry_time_ && !reach_injection_point("bug_expire_force_request_during_replay"))
+    expiry_time_ = std::max(expiry_time_, now + kForceDuration);
+}
+
 void ForceRequest::require_connected_nodes() {
   for (std::string& name : members_.list_connected_nodes()) required_nodes_.insert(std::move(name));
 }

@@ -26,6 +26,8 @@ class ForceRequest {
   // Loading a snapshot does not use up the time of the request.
   void suspend_expiry(MonotonicTime now);
   void resume_expiry(MonotonicTime now);
+  // Neither does replaying the log. This has no effect on an expired request.
+  void postpone_expiry(MonotonicTime now);
 
  private:
   void require_connected_nodes();

@@ -94,6 +94,7 @@ struct MemberStatus {
   // It follows another forced recovery than another member, and neither is known to be the later.
   bool has_conflicting_log = false;
   bool is_unreadable = false;  // It keeps failing to read the next entry that this copy needs.
+  bool is_snapshot_corrupt = false;  // It refers to the snapshot at `snapshot_lsn`.
 
   bool operator==(const MemberStatus&) const = default;
 };

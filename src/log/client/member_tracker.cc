@@ -718,6 +718,7 @@ void MemberTracker::summarize_snapshots(SessionStatus& summary) const {
       continue;
     }
     summary.members[index].snapshot_lsn = status->snapshot.lsn;
+    summary.members[index].is_snapshot_corrupt = status->is_snapshot_corrupt;
     summary.snapshot = std::max(summary.snapshot, status->snapshot);
   }
   for (const LogStatus* status : reports) {

@@ -114,6 +114,8 @@ bool QuorumSession::apply_entry(const EntryView& entry) {
                "shard {} would apply lsn {} after lsn {} with is_leader {}", shard_id_,
                entry.header.first_lsn, applied_.lsn, is_leader());
   applied_ = entry.get_end();
+  if (force_request_ && !status_.has_live_leader) [[unlikely]]
+    force_request_->postpone_expiry(context_.get_environment().get_time());
   const bool is_own =
       !own_checksums_.empty() && (own_checksums_.back() == entry.header.checksum ||
                                   (entry.header.epoch <= last_used_epoch_ &&

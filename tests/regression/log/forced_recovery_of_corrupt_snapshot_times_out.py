@@ -9,9 +9,6 @@
 from regression.log.log_faults import LogCluster, flip_byte, write_random_values
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
-KNOWN_ISSUE = "force-recover times out if the only snapshot of a trimmed log is corrupt"
-IS_RACE_DEPENDENT = True  # The error can depend on when log-a1 detects the corruption.
-
 
 def main():
     with LogCluster() as cluster:
