@@ -18,5 +18,8 @@ All three sites of a test share one disk, so no quorum avoids such a stall, and 
 So tmpfs is now the default outside `tests/fault`, and the fault tests that accept no such error are marked `prefers_memory`. Those 43 tests and 57 others then passed with the same freezes of their temporary directory.
 A longer `write_timeout` was rejected, because it would hide a stall that KeelKV itself causes. The cost is that these tests no longer meet a real disk's latency. The checked histories of crashes, partitions and damaged disks still do.
 
+With such freezes about every 9 s, 8 of 136 remaining fault tests failed. Five had an `UNCERTAIN` write, and are now marked too. In three, a log node restarted while another was down, and then a node was silent for over 1 s before the next election.
+That matches the [documented wait](unobserved-restart.md#cost) for the third member. `test_lost_commits.py` is marked for it. The other two are checked histories of crashes, which stay on the disk, since the stall must begin within a few hundred milliseconds of the restart.
+
 **Not reproduced.** The setups of `log/frozen_snapshot_upload_blocks_trimming` and `topology/site_client_loops_on_reused_port` each failed once, and their output was not kept.
 Each then passed 30 runs in a row under that load, and 16 and 100 runs with four and six clusters on two cores.

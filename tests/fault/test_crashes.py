@@ -144,6 +144,7 @@ def test_replicas_200000_records_behind_are_promoted(start_cluster, start_load):
     load.finish()
 
 
+@pytest.mark.prefers_memory
 def test_rolling_restart_gives_every_write_its_true_outcome(start_cluster, start_load):
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster)

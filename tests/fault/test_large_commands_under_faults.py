@@ -8,6 +8,8 @@ import pytest
 from harness import KEELKV_INSTRUMENTED, find_key_in_slots, run_keelkv, wait_until
 from history.rollover import RolloverLoad, check_states, list_reads, parse_observation
 
+pytestmark = pytest.mark.prefers_memory
+
 # Resharding from one shard to two moves this slot.
 TAG = "{" + find_key_in_slots(range(16_000, 16_384)) + "}"
 

@@ -198,6 +198,7 @@ def test_log_node_crashes_at_each_step_of_a_refill(start_cluster, start_load):
 
 
 @pytest.mark.parametrize("crash_point", ["copied_segment_synced", "copied_segment_adopted"])
+@pytest.mark.prefers_memory
 def test_log_node_that_is_far_behind_copies_segments(start_cluster, start_load, crash_point):
     cluster = start_cluster(
         executable=KEELKV_INSTRUMENTED, settings={"snapshots.min_log_size": "100GiB"}

@@ -10,6 +10,8 @@ from harness import run_keelkv, wait_until
 from harness.machine_image import MachineImage
 from harness.metrics import read_metrics
 
+pytestmark = pytest.mark.prefers_memory
+
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 LAST_COUNT = 101
 # Several election timeouts.

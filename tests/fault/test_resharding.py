@@ -128,6 +128,7 @@ def test_node_crashes_during_a_move(start_cluster, start_load, crash_point):
     load.finish()
 
 
+@pytest.mark.prefers_memory
 def test_slots_move_through_the_third_site_while_a_route_is_cut(start_cluster):
     cluster = start_cluster(shard_count=2)
     cluster.wait_until_healthy()

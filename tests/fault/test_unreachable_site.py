@@ -117,6 +117,7 @@ def test_site_returns_rebooted_while_second_site_is_down(cluster, start_load, su
     ]
 
 
+@pytest.mark.prefers_memory
 def test_site_fails_while_rebooted_log_node_catches_up(start_cluster):
     cluster = start_cluster(
         site_delay_ms=20,
