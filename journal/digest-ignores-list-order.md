@@ -6,17 +6,20 @@
 
 **Cause.** A list's term was the sum of its elements' hashes.
 
-**Fix.** Each list also keeps a sum over its pairs of neighbors, in the padding of its header, and a compressed list keeps it in its block. A change reads its neighbors from the container before and
-after, so a misplaced element shows too. From cluster version 3 on, digest records and slot moves add these sums. A receiver accepts the digest with or without them, so nodes
+**Fix.** Each list also keeps a polynomial hash of its elements, in the padding of its header, and a compressed list keeps it in its block. A change in the middle needs the hash of the elements before it.
+So each chunk stores its own hash, as does each long element, and a thread remembers the prefix of its last change. From cluster version 3 on, digest records and slot moves add these sums. A receiver accepts the digest with or without them, so nodes
 need not learn of the new version at the same LSN. No other part of the state is missing from the digest: a score of -0 is stored as 0.
 
-**A failed attempt** used a polynomial hash over the positions, which does not depend on pairs. An insertion or removal shifts the other positions, so it rehashed the shorter side of the list.
+**A failed attempt** had the same hash without those partial sums. An insertion or removal shifts the other positions, so it rehashed the shorter side of the list.
 `LREM` logs one removal for each run of matches, and became quadratic. Removing every second of 20,000 elements took 6.4 s instead of 23 ms, on a busy machine. With 200,000 elements there was no reply
-in 70 s, instead of 0.3 s. One ordinary command would stall its key for minutes, which is worse than a blind spot that needs another bug. Avoiding that needs partial sums inside the list's container, which was not built.
+in 70 s, instead of 0.3 s. One ordinary command would stall its key for minutes, which is worse than a blind spot that needs another bug.
 
-**What remains.** Orders with the same pairs, which need repeated elements, have the same digest. An element above 4 KiB counts with its size and ends only. A snapshot stores the digest without the order,
+**A second attempt** summed the hashes of neighboring pairs. It missed `a b a c a` against `a c a b a`, and the middle of an element above 4 KiB.
+
+**What remains.** Before finalization, a replica of release 0.3 could not compare the order, so it is not logged. A snapshot stores the digest without the order,
 because its verifier sees a large list's elements out of order, in constant memory.
 
-**Tests.** `test_replica_with_another_list_order_is_rebuilt` and `CompressionTest.ListOrderSurvivesCompressionAndASnapshotOfClusterVersion2`. The store's model tests and the simulator compare the ordered digest.
+**Tests.** `test_replica_with_another_list_order_is_rebuilt`, `test_replica_with_permuted_repeated_elements_is_rebuilt` and `CompressionTest.ListOrderSurvivesCompressionAndASnapshotOfClusterVersion2`. The store's model tests and the simulator compare the ordered digest.
 
-**Cost.** A change of a list reads its neighbors twice. Until an upgrade is finalized, loading a snapshot decompresses each compressed list once, on one thread.
+**Cost.** 8 bytes for each chunk, and 4 for each element above 512 bytes. A change in the middle hashes up to half a chunk, and visits the chunks up to the nearer end.
+Removing every second of 200,000 elements took about 150 ms of the primary's CPU time instead of 90, on a busy machine. Until an upgrade is finalized, loading a snapshot decompresses each compressed list once, on one thread.

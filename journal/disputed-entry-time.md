@@ -22,6 +22,8 @@ An independent model reviewer found that the refusal printed a time inside the s
 
 **Tests.** `backup/disputed_time_restores_later_write`, `backup/suspension_restores_later_write` and `CutFinderTest.DisputedEntryIsUncertainUnlessBothClocksMakeItLate`.
 
-**Before finalization** the bug remains, as `backup/unfinalized_cluster_restores_later_write` shows. An entry's header has no spare field, and a gateway of release 0.3 would compute lifetimes from a negated timestamp.
+**Before finalization** an entry's header has no spare field, and a gateway of release 0.3 would compute lifetimes from a negated timestamp. The primary pads the varint size of the entry's first record with a zero byte instead,
+which release 0.3 reads as the same size (`backup/unfinalized_cluster_restores_later_write`). An extra empty record was rejected, because it would take an LSN that the shard has already assigned.
+Nothing can mark the entries that a primary of release 0.3 writes.
 
 **Cost.** A time within such a period needs `--allow-later-writes`, also if the earlier clock was the right one.

@@ -20,24 +20,30 @@ In those two cases the digests travel outside the log. A copy whose log has stal
 A primary keeps the digest from before each uncommitted transaction for that. A replica that is outvoted at its LSN is not asked for a snapshot. If it has begun one, it is
 rebuilt, which cancels the snapshot. It publishes only after its commit LSN has stood still for 2.5 s, or after 60 s.
 
+That left a replica with no other copy at its LSN: no second digest existed, and refusing its snapshot would stop the shard for good or lose records.
+So from cluster version 3 on, each change carries 4 bytes of the digest that it produces, and a replica compares them at the end of each entry.
+It is rebuilt while the log still has the records, and never counts an unchecked entry as applied.
+
 | Rejected without building it | Reason |
 |---|---|
 | The primary takes the snapshot | Its cut includes writes that a stalled log cannot commit. |
 | The replica rebuilds first, and compares the two results | In a forced recovery, that discards the only copy of the records. |
+| A digest record at the end of each entry | The log client seals an entry, possibly while another thread has the database. |
 
 ## What remains
 
-If no other reachable copy is at the replica's LSN, no second digest exists, and refusing the snapshot would stop the shard for good or lose those records.
+Before finalization, a lone replica's snapshot is still unchecked, because release 0.3 cannot read the prefix.
 A shard whose only running copy is its primary has the same limit, which the manual states. Harm needs a second bug, which makes a copy diverge; none is known.
 A copy of release 0.3 reports no digest, and a status that is more than 2 s late misses the vote. [digest-ignores-list-order.md](digest-ignores-list-order.md) has the limits of the digest itself.
 
 ## Tests
 
-`test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed` and `test_stalled_log_gets_no_snapshot_of_a_diverged_replica`.
+`test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed`, `test_stalled_log_gets_no_snapshot_of_a_diverged_replica` and `test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy`.
+As an expected failure, the last one had a replica that skipped records after a rebuild too, so no design could have kept the key. It now skips them until its first rebuild.
 
 ## Cost
 
-A shard without a primary publishes a snapshot only if a digest has confirmed its last record. Each transaction stores one digest.
+A shard without a primary publishes a snapshot only if a digest has confirmed its last record. Each transaction stores one digest, and logs 5 more bytes.
 
 ## An unreliable test
 

@@ -73,7 +73,7 @@ bool contains_write(const log::EntryView& entry) {
 // right, because a stall or a partition delays an entry on its way to the log.
 bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
   constexpr UnixMilliseconds kMaxDelayMs = 60'000;
-  if (!log::is_time_disputed(entry.header) &&
+  if (!log::is_time_disputed(entry) &&
       TimeRange{window.earliest - kMaxDelayMs, window.earliest}.contains(entry.header.timestamp))
     return false;
   return contains_write(entry);
@@ -90,7 +90,7 @@ class SuspensionFinder {
 
   void add_entry(const log::EntryView& entry) {
     const UnixMilliseconds timestamp = log::get_entry_time(entry.header);
-    if (log::is_time_disputed(entry.header)) {
+    if (log::is_time_disputed(entry)) {
       if (timestamp >= time_ && needs_more_entries()) first_write_time_ = write_times_.front();
       write_times_.clear();
       return;
@@ -159,7 +159,7 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
       archive, plan.shard, plan.objects, min_lsn, max_lsn,
       [&](const log::EntryView& entry, const LogObject& object) {
         suspension_finder.add_entry(entry);
-        if (log::is_time_disputed(entry.header)) {
+        if (log::is_time_disputed(entry)) {
           finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
         } else {
           finder.add_entry(entry.get_last_lsn(), entry.header.timestamp,

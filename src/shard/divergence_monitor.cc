@@ -13,6 +13,12 @@ std::string encode_digest_record(std::uint64_t digest) {
   return record;
 }
 
+std::string encode_digest_prefix(const store::Database& database) {
+  std::string prefix(kDigestPrefixBytes, static_cast<char>(RecordType::kDigestPrefix));
+  store_unaligned(&prefix[1], static_cast<std::uint32_t>(database.get_ordered_digest()));
+  return prefix;
+}
+
 bool matches_digest_record(std::string_view record, const store::Database& database) {
   return record == encode_digest_record(database.get_ordered_digest()) ||
          record == encode_digest_record(database.get_digest());
@@ -20,7 +26,7 @@ bool matches_digest_record(std::string_view record, const store::Database& datab
 
 bool DivergenceMonitor::try_schedule_digest(Lsn last_lsn, MonotonicTime now) {
   if (last_lsn == last_digest_lsn_ || now < next_digest_time_ ||
-      reach_injection_point("bug_omit_digest"))
+      reach_injection_point("bug_omit_digest") || reach_injection_point("bug_omit_periodic_digest"))
     return false;
   last_digest_lsn_ = last_lsn + 1;
   next_digest_time_ = now + kDigestInterval;
@@ -36,7 +42,17 @@ void DivergenceMonitor::record_clock_offset(std::int64_t offset_ms, MonotonicTim
 Status DivergenceMonitor::check_digest(std::string_view record, Epoch epoch, Lsn lsn,
                                        const store::Database& database) {
   checked_lsn_ = lsn;
-  if (matches_digest_record(record, database) || epoch <= diverged_epoch_) return {};
+  return matches_digest_record(record, database) ? Status() : handle_mismatch(epoch, lsn, database);
+}
+
+Status DivergenceMonitor::check_prefix(std::string_view prefix, Epoch epoch, Lsn lsn,
+                                       const store::Database& database) {
+  return prefix == encode_digest_prefix(database) ? Status()
+                                                  : handle_mismatch(epoch, lsn, database);
+}
+
+Status DivergenceMonitor::handle_mismatch(Epoch epoch, Lsn lsn, const store::Database& database) {
+  if (epoch <= diverged_epoch_) return {};
   if (std::exchange(mismatch_lsn_, lsn) == lsn) {
     reach_injection_point("shard_primary_diverged");
     diverged_epoch_ = epoch;

@@ -1,5 +1,5 @@
-// Finds a copy whose state differs from what the log produces. The primary logs its state digest,
-// and each replica compares its own at the same LSN.
+// Finds a copy whose state differs from what the log produces. The primary logs its state digest
+// every second, and half of it with each change. Each replica compares its own at the same LSN.
 //
 // The log is the source of truth, so a replica that differs is rebuilt from it. If it then differs
 // at the same record again, the digest's author is the copy that diverged.
@@ -26,6 +26,7 @@ inline bool is_digest_record(std::string_view record) {
 }
 
 std::string encode_digest_record(std::uint64_t digest);
+std::string encode_digest_prefix(const store::Database& database);
 // Accepts the digest with or without the order of lists, as `record` does not say which it has.
 bool matches_digest_record(std::string_view record, const store::Database& database);
 
@@ -45,6 +46,10 @@ class DivergenceMonitor {
   Status check_digest(std::string_view record, Epoch epoch, Lsn lsn,
                       const store::Database& database);
 
+  // Works like check_digest(), for the prefix of the last record that `database` has applied.
+  Status check_prefix(std::string_view prefix, Epoch epoch, Lsn lsn,
+                      const store::Database& database);
+
   void report_rebuild(const Error& cause);
   void report_recovery() { rebuild_cause_.clear(); }
 
@@ -61,6 +66,8 @@ class DivergenceMonitor {
   std::string describe_problem(Epoch epoch) const;
 
  private:
+  Status handle_mismatch(Epoch epoch, Lsn lsn, const store::Database& database);
+
   Lsn last_digest_lsn_ = 0;
   MonotonicTime next_digest_time_ = MonotonicTime::min();
   std::optional<std::int64_t> clock_offset_ms_;

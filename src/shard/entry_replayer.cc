@@ -54,6 +54,7 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
   };
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
     if (lsn < first_lsn) return;
+    const std::string_view prefix = take_digest_prefix(record);
     std::optional<Receipt> receipt;
     if (has_receipt(record)) receipt = take_receipt(record);
     if (is_digest_record(record) || is_group_record(record)) [[unlikely]] {
@@ -61,6 +62,11 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
     }
     if (!status || !slow_records.empty()) return;
     next_lsn = lsn + 1;
+    if (const RecordType type = get_record_type(record);
+        !record.empty() && (type == RecordType::kEffects || type == RecordType::kGroupCommit)) {
+      unchecked_prefix_ = prefix;
+      unchecked_position_ = {entry.header.epoch, lsn};
+    }
     if (receipt && receipt_listener_ != nullptr)
       receipt_listener_->handle_receipt(
           *receipt, {lsn, log::get_entry_time(entry.header), apply_earlier_records});
@@ -70,15 +76,25 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
       if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
     } else if (is_group_record(record)) [[unlikely]] {
       status = forks_.apply_group_record(record);
-    } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
+    } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica") &&
+               (!reach_injection_point("bug_skip_records_until_rebuild") ||
+                divergence_.get_rebuild_count() > 0)) {
       record_batch_.push_back(record);
       if (is_prefetched || reports_ends) apply_batch();  // A batch of one is not prefetched again.
     }
     if (reports_ends && receipt) receipt_listener_->handle_record_end();
   });
   apply_batch();
+  if (!status) unchecked_prefix_.clear();
   KEELKV_RETURN_IF_ERROR(status);
+  if (slow_records.empty()) KEELKV_RETURN_IF_ERROR(check_last_change(database));
   return next_lsn;
+}
+
+Status EntryReplayer::check_last_change(const store::Database& database) {
+  if (unchecked_prefix_.empty()) return {};
+  return divergence_.check_prefix(std::exchange(unchecked_prefix_, {}), unchecked_position_.epoch,
+                                  unchecked_position_.lsn, database);
 }
 
 }  // namespace keelkv::shard

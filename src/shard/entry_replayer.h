@@ -26,6 +26,9 @@ class EntryReplayer {
   // applied nor in `slow_records`.
   Result<Lsn> apply_records(store::Database& database, const log::EntryView& entry, Lsn first_lsn,
                             bool may_offload, std::vector<std::string>& slow_records);
+  // Compares `database` with the digest prefix of the last change. apply_records() does that
+  // itself, unless it leaves `slow_records`.
+  Status check_last_change(const store::Database& database);
   // The copy continues from a snapshot at `lsn`.
   void restart_from(Lsn lsn) { prefetched_lsn_ = lsn; }
 
@@ -36,6 +39,8 @@ class EntryReplayer {
   Lsn prefetched_lsn_ = 0;
   std::size_t remaining_entry_bytes_ = 0;
   std::vector<std::string_view> record_batch_;
+  std::string unchecked_prefix_;
+  log::Position unchecked_position_;
 };
 
 }  // namespace keelkv::shard

@@ -116,7 +116,7 @@ ForkOutcome GroupWriter::commit_group() {
   std::string record;
   execution_.request->write_receipt(record);
   record += encode_group_record(RecordType::kGroupCommit, result.effects);
-  closing_lsn_ = session.append(record);
+  closing_lsn_ = context_.append_change(record);
   has_work_ = false;
   encoder_.reset();
   reach_injection_point("shard_group_committing");

@@ -134,6 +134,7 @@ void LogListener::offload_replay(std::vector<std::string> records, const log::En
   };
   offload_runner_(std::move(replay_records), [this, status] {
     context_.reclaim_database();
+    if (*status) *status = replayer_.check_last_change(*context_.database);
     if (!*status)
       context_.offload->deferred_events.front() = [&] {
         rebuilder_.report_corruption(status->error());

@@ -46,6 +46,7 @@ inline void append_receipt(std::string& output, const Receipt& receipt) {
 
 // Returns the part of `record` that concerns the shard's data, which is empty for a fence.
 inline std::string_view strip_forwarding_data(std::string_view record) {
+  take_digest_prefix(record);
   if (has_receipt(record)) take_receipt(record);
   return get_record_type(record) == RecordType::kFence ? std::string_view() : record;
 }

@@ -15,7 +15,8 @@ static_assert(2 * store::kMaxEffectsBytes + store::kMaxBytesBesideElement <= log
 
 inline bool exceeds_record(const store::Transaction& transaction) {
   return transaction.get_effects_bytes() > store::kMaxEffectsBytes &&
-         (transaction.get_effects_bytes() > log::kMaxRecordBytes - kMaxReceiptBytes ||
+         (transaction.get_effects_bytes() >
+              log::kMaxRecordBytes - kMaxReceiptBytes - kDigestPrefixBytes ||
           !store::fits_in_record(transaction.get_effects()));
 }
 

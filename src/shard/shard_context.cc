@@ -73,6 +73,12 @@ Dependency ShardContext::execute_internal(absl::FunctionRef<void(store::Transact
   return dependency;
 }
 
+Lsn ShardContext::append_change(std::string_view record) const {
+  if (host.get_cluster_version() < ClusterVersion::k3 || reach_injection_point("bug_omit_digest"))
+    return session->append(record);
+  return session->append_prefixed(encode_digest_prefix(*database), record);
+}
+
 SpaceLevel ShardContext::get_log_space_level() const {
   const log::SessionStatus& status = session->get_status();
   if (status.space_level != SpaceLevel::kCritical) [[likely]] {
@@ -98,7 +104,7 @@ void ShardContext::count_logged_bytes(std::size_t byte_count) {
                      std::max(kMinAllowanceBytes, data_bytes / kDataBytesPerAllowedByte)};
   }
   std::uint64_t& remaining_bytes = log_allowance->remaining_bytes;
-  remaining_bytes -= std::min(remaining_bytes, kEntryHeaderBytes + byte_count);
+  remaining_bytes -= std::min(remaining_bytes, kEntryHeaderBytes + kDigestPrefixBytes + byte_count);
 }
 
 void ShardContext::hand_over(std::string successor_node) {

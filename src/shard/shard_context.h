@@ -62,12 +62,14 @@ struct ShardContext {
   // Logs what `write` changes, and `slot_state` unless it is null, as one record.
   Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                               const SlotState* slot_state);
+  // Appends `record`, whose changes are the last that `database` has applied.
+  Lsn append_change(std::string_view record) const;
   // Appends the record of `result`, if it has one, and sets the fields of a default `dependency`.
   void log_transaction(const store::TransactionResult& result, Dependency& dependency) {
     dependency.lsn = result.dependency_lsn;
     dependency.term_id = tracker->get_active_term_id();
     if (result.effects.empty()) return;
-    dependency.lsn = session->append(result.effects);
+    dependency.lsn = append_change(result.effects);
     dependency.wrote_record = true;
     count_logged_bytes(result.effects.size());
     if (!latency_sample) latency_sample = {dependency.lsn, now};

@@ -61,38 +61,6 @@ inline std::uint64_t compute_score_digest(std::string_view member, double score)
   return combine_digest(compute_member_digest(member), std::bit_cast<std::uint64_t>(score + 0.0));
 }
 
-// Sums one term for each pair of neighbors in a sequence of list elements, so that a change affects
-// only the terms beside it. The order digest of a list is that sum with an end on both sides.
-class OrderHasher {
- public:
-  // A long element counts with its size and its two ends, so that it does not slow down every
-  // change beside it.
-  void add_element(std::string_view element) {
-    constexpr std::size_t kEndBytes = 2 * kDigestBlockBytes;
-    std::uint64_t hash = compute_member_digest(element.substr(0, kEndBytes));
-    if (element.size() > kEndBytes) {
-      hash = combine_digest(hash + element.size(),
-                            compute_member_digest(element.substr(element.size() - kEndBytes)));
-    }
-    add_hash(hash | 1);
-  }
-  void add_list_end() { add_hash(0); }
-  // The result is 0 for an empty list.
-  std::uint32_t get_digest() const { return digest_; }
-
- private:
-  void add_hash(std::uint64_t hash) {
-    if (has_previous_ && (previous_hash_ | hash) != 0)
-      digest_ += static_cast<std::uint32_t>(combine_digest(previous_hash_, hash));
-    previous_hash_ = hash;
-    has_previous_ = true;
-  }
-
-  std::uint64_t previous_hash_ = 0;
-  std::uint32_t digest_ = 0;
-  bool has_previous_ = false;
-};
-
 // Returns what a key's term depends on, apart from its deadline and value.
 inline std::uint64_t compute_name_digest(TableId table, std::string_view name) {
   return compute_member_digest(name) + (std::uint64_t{table} << 8);

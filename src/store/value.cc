@@ -104,18 +104,34 @@ std::uint64_t Value::compute_digest() const {
   return digest;
 }
 
-std::uint32_t Value::compute_order_terms(std::size_t first_index, std::size_t count) const {
-  const auto& list = std::get<List>(container_);
-  const std::size_t end_index = first_index + count;
-  OrderHasher hasher;
-  if (first_index == 0) hasher.add_list_end();
-  std::size_t index = first_index == 0 ? 0 : first_index - 1;
-  list.visit_forward(index, [&](std::string_view element) {
-    hasher.add_element(element);
-    return ++index <= end_index;
-  });
-  if (end_index == list.size()) hasher.add_list_end();
-  return hasher.get_digest();
+void Value::change_list(std::size_t index, std::size_t removed_count,
+                        absl::FunctionRef<void(List&)> change) {
+  // The prefix before this thread's last change keeps a series of nearby changes, as in LREM,
+  // linear. The two digests identify the contents to which it belongs.
+  thread_local std::pair<std::uint64_t, std::uint32_t> cached_digests;
+  thread_local OrderHash cached_prefix;
+
+  auto& list = std::get<List>(container_);
+  OrderHash hash{order_digest_, list.size()};
+  const auto get_distance = [index](OrderHash known) {
+    return std::max(known.count, index) - std::min(known.count, index);
+  };
+  OrderHash prefix = index < get_distance(hash) ? OrderHash() : hash;
+  if (cached_digests == std::pair(digest_, order_digest_) &&
+      get_distance(cached_prefix) < get_distance(prefix)) {
+    prefix = cached_prefix;
+  }
+  if (prefix.count > index) {
+    prefix.remove_suffix(list.compute_hash(index, prefix.count - index));
+  } else {
+    prefix.append(list.compute_hash(prefix.count, index - prefix.count));
+  }
+  const OrderHash removed = list.compute_hash(index, removed_count);
+  change(list);
+  const OrderHash inserted = list.compute_hash(index, list.size() + removed_count - hash.count);
+  order_digest_ = hash.replace_range(prefix, removed, inserted).value;
+  cached_digests = {digest_, order_digest_};
+  cached_prefix = prefix;
 }
 
 Value::Buffer& Value::get_exclusive_buffer() {
@@ -327,10 +343,10 @@ Value::Outcome Value::apply(const SnapshotRun& run, EffectWriter* /*inverse*/) {
 }
 
 Value::Outcome Value::apply(const effect::InsertElement& change, EffectWriter* inverse) {
-  order_digest_ -= compute_order_terms(change.index, 0);
-  std::get<List>(container_).insert(change.index, change.element);
-  order_digest_ += compute_order_terms(change.index, 1);
-  digest_ += compute_member_digest(change.element);
+  change_list(change.index, 0, [&](List& list) {
+    list.insert(change.index, change.element);
+    digest_ += compute_member_digest(change.element);
+  });
   write_inverse(inverse, effect::RemoveElements{change.index, 1});
   return {};
 }
@@ -340,23 +356,25 @@ Value::Outcome Value::apply(const effect::SetElement& change, EffectWriter* inve
   const std::string_view old = list.get_element(change.index);
   digest_ += compute_member_digest(change.element) - compute_member_digest(old);
   write_inverse(inverse, effect::SetElement{change.index, old});
-  order_digest_ -= compute_order_terms(change.index, 1);
+  const OrderHash removed = list.compute_hash(change.index, 1);
   list.replace(change.index, change.element);
-  order_digest_ += compute_order_terms(change.index, 1);
+  // No element moves, so the value of the prefix does not matter.
+  order_digest_ = OrderHash{order_digest_, list.size()}
+                      .replace_range({0, change.index}, removed, list.compute_hash(change.index, 1))
+                      .value;
   return {};
 }
 
 Value::Outcome Value::apply(const effect::RemoveElements& change, EffectWriter* inverse) {
-  auto& list = std::get<List>(container_);
-  std::size_t index = change.first_index;
-  list.visit_forward(index, [&](std::string_view element) {
-    digest_ -= compute_member_digest(element);
-    write_inverse(inverse, effect::InsertElement{index, element});
-    return ++index < change.first_index + change.count;
+  change_list(change.first_index, change.count, [&](List& list) {
+    std::size_t index = change.first_index;
+    list.visit_forward(index, [&](std::string_view element) {
+      digest_ -= compute_member_digest(element);
+      write_inverse(inverse, effect::InsertElement{index, element});
+      return ++index < change.first_index + change.count;
+    });
+    list.erase(change.first_index, change.count);
   });
-  order_digest_ -= compute_order_terms(change.first_index, change.count);
-  list.erase(change.first_index, change.count);
-  order_digest_ += compute_order_terms(change.first_index, 0);
   return {};
 }
 

@@ -55,7 +55,8 @@ class Value : public DataAllocated {
     requires std::is_class_v<Container>
       : container_(std::move(container)), type_(type) {
     digest_ = compute_digest();
-    if (type == ValueType::kList) order_digest_ = compute_order_terms(0, get_size());
+    if (const List* list = get_if<List>())
+      order_digest_ = list->compute_hash(0, list->size()).value;
   }
 
   ValueType get_type() const { return type_; }
@@ -163,8 +164,9 @@ class Value : public DataAllocated {
   // Returns a value with this type and digest, for the caller to assign its container.
   std::unique_ptr<Value> copy_header() const;
   std::uint64_t compute_digest() const;
-  // Sums the OrderHasher's terms for `count` list elements and their two neighbors.
-  std::uint32_t compute_order_terms(std::size_t first_index, std::size_t count) const;
+  // Calls `change`, which replaces `removed_count` elements at `index` and updates `digest_`.
+  void change_list(std::size_t index, std::size_t removed_count,
+                   absl::FunctionRef<void(List&)> change);
   bool load_scores(EffectReader& reader);
   void forget_field(const HashField& field, EffectWriter* inverse);
   void forget_score(const ScoredMember& scored, EffectWriter* inverse);

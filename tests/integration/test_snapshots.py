@@ -179,20 +179,26 @@ def test_replica_with_another_list_order_is_rebuilt(start_cluster: StartCluster)
     wait_until(lambda: "state digest" in cluster.read_process_logs(1000), "the digests differ")
 
 
-@pytest.mark.xfail(strict=True, reason="both orders have the same pairs of neighbors")
-def test_replica_with_permuted_repeated_elements_is_rebuilt(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("padding_size", [0, 5000])
+def test_replica_with_permuted_repeated_elements_is_rebuilt(
+    start_cluster: StartCluster, padding_size: int
+) -> None:
     cluster = start_cluster(executable=KEELKV_INSTRUMENTED, settings=FIXED_PRIMARY_SETTINGS)
-    swap = [("MULTI",), ("LSET", "list", 1, "c"), ("LSET", "list", 3, "b"), ("EXEC",)]
+    elements = [letter.center(2 * padding_size) for letter in "abaca"]
+    swap = [
+        ("MULTI",),
+        ("LSET", "list", 1, elements[3]),
+        ("LSET", "list", 3, elements[1]),
+        ("EXEC",),
+    ]
     with cluster.create_client() as client:
-        client.execute("RPUSH", "list", *"abaca")
+        client.execute("RPUSH", "list", *elements)
         cluster.run_cluster("snapshot")
         wait_until(lambda: cluster.get_shard()["trim_lsn"] > 0, "the log is trimmed")
         restart_with_skipped_records(cluster, cluster.get_shard()["replicas"][0]["node"])
     with cluster.connect_to_primary() as connection:
         connection.execute_pipeline(swap)
-    wait_until(
-        lambda: "state digest" in cluster.read_process_logs(1000), "the digests differ", timeout_s=5
-    )
+    wait_until(lambda: "state digest" in cluster.read_process_logs(1000), "the digests differ")
 
 
 def start_cluster_with_diverging_replica(start_cluster: StartCluster) -> LocalCluster:
@@ -253,17 +259,24 @@ def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
         assert client.execute("GET", "key") == "value"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no second digest exists")
 def test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy(
     start_cluster: StartCluster,
 ) -> None:
-    cluster = start_cluster_with_diverging_replica(start_cluster)
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED,
+        settings=FIXED_PRIMARY_SETTINGS,
+        environment={"KEELKV_ENABLE": "bug_omit_periodic_digest"},
+    )
+    cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
+    cluster.kill_nodes("data-a1")
+    cluster.start_nodes("data-a1", environment={"KEELKV_ENABLE": "bug_skip_records_until_rebuild"})
+    cluster.wait_until_replicated()
     cluster.wait_until_healthy()
     addresses = {copy["node"]: copy["address"] for copy in cluster.get_shard()["replicas"]}
     cluster.kill_nodes("log-c1")
     with cluster.connect_to_primary() as connection:
         connection.execute("SET", "key", "value")
-        assert connection.execute("WAIT", 2, 0) == 2
+        wait_until(lambda: connection.execute("WAIT", 2, 0) == 2, "both replicas report the write")
     # Without a quorum, the replica cannot become the primary.
     cluster.kill_nodes("log-a1", "log-b1")
     cluster.kill_nodes("data-b1", "data-c1")

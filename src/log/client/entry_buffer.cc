@@ -16,9 +16,17 @@ bool EntryBuffer::contains(Position position) const {
   return std::ranges::binary_search(boundaries_, position, {}, &Boundary::position);
 }
 
-void EntryBuffer::append_record(std::string_view record) {
+void EntryBuffer::append_record(std::string_view record, std::string_view prefix) {
   if (open_record_count_++ == 0) bytes_.append(kEntryHeaderBytes, '\0');
-  ByteWriter(bytes_).write_string(record);
+  ByteWriter(bytes_).write_varint(prefix.size() + record.size());
+  bytes_.append(prefix).append(record);
+}
+
+void EntryBuffer::pad_first_size() {
+  std::size_t offset = bytes_.size() - get_open_entry_bytes() + kEntryHeaderBytes;
+  while ((bytes_[offset] & 0x80) != 0) ++offset;
+  bytes_[offset] = static_cast<char>(bytes_[offset] | 0x80);
+  bytes_.insert(offset + 1, 1, '\0');
 }
 
 void EntryBuffer::seal_entry(Epoch epoch, UnixMilliseconds timestamp) {

@@ -166,7 +166,9 @@ class LogSession {
   // Copies `record` into the open entry and returns its LSN, get_last_lsn() + 1. The entry is sent
   // at the end of the event loop iteration.
   // Preconditions: is_leader(), and record.size() <= kMaxRecordBytes.
-  virtual Lsn append(std::string_view record) = 0;
+  Lsn append(std::string_view record) { return append_prefixed({}, record); }
+  // Appends the concatenation of both arguments as one record.
+  virtual Lsn append_prefixed(std::string_view prefix, std::string_view record) = 0;
 
   // Ends the open entry and returns the position of get_last_lsn(), for a snapshot on the leader.
   virtual Position seal_entry() = 0;

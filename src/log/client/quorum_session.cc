@@ -135,12 +135,12 @@ Epoch QuorumSession::get_epoch() const {
   return is_leader() ? replicator_->get_epoch() : std::max(status_.leader_epoch, applied_.epoch);
 }
 
-Lsn QuorumSession::append(std::string_view record) {
-  KEELKV_CHECK(is_leader() && record.size() <= kMaxRecordBytes,
+Lsn QuorumSession::append_prefixed(std::string_view prefix, std::string_view record) {
+  KEELKV_CHECK(is_leader() && prefix.size() + record.size() <= kMaxRecordBytes,
                "append of {} bytes to shard {} with is_leader {}", record.size(), shard_id_,
                is_leader());
   request_poll();
-  return replicator_->append(record);
+  return replicator_->append(record, prefix);
 }
 
 Position QuorumSession::seal_entry() {

@@ -47,7 +47,7 @@ class QuorumSession final : public LogSession {
   Lsn get_last_lsn() const override;
   Epoch get_epoch() const override;
   const SessionStatus& get_status() const override { return status_; }
-  Lsn append(std::string_view record) override;
+  Lsn append_prefixed(std::string_view prefix, std::string_view record) override;
   Position seal_entry() override;
   std::string encode_lineage() const override;
   std::uint64_t get_backlog_bytes() const override;

@@ -54,8 +54,8 @@ class Replicator {
   void start_epoch(Epoch epoch, const Membership& membership,
                    const std::optional<Exclusion>& exclusion, MonotonicTime now);
 
-  Lsn append(std::string_view record) {
-    buffer_.append_record(record);
+  Lsn append(std::string_view record, std::string_view prefix = {}) {
+    buffer_.append_record(record, prefix);
     if (buffer_.get_open_entry_bytes() >= kTargetEntryBytes) [[unlikely]]
       seal_entry();
     return buffer_.get_last_lsn();

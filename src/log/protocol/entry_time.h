@@ -10,9 +10,20 @@ namespace keelkv::log {
 // A restore treats clocks that differ by at most this as right.
 inline constexpr std::int64_t kMaxUndisputedOffsetMs = 250;
 
+// Returns whether the varint size of the first record ends with a needless zero byte. Release 0.3
+// ignores that byte, so it replaces the negated timestamp until cluster version 3.
+inline bool has_padded_size(const EntryView& entry) {
+  const std::string_view payload = entry.get_payload();
+  std::size_t index = 0;
+  while (index < payload.size() && (payload[index] & 0x80) != 0) ++index;
+  return index > 0 && index < payload.size() && payload[index] == 0;
+}
+
 // Returns whether the primary could not tell which of two clocks was right, or its time has jumped
 // ahead since the previous entry. The timestamps of the preceding second may then be early too.
-inline bool is_time_disputed(const EntryHeader& header) { return header.timestamp < 0; }
+inline bool is_time_disputed(const EntryView& entry) {
+  return entry.header.timestamp < 0 || has_padded_size(entry);
+}
 
 // Returns the time of the earlier clock if is_time_disputed().
 inline UnixMilliseconds get_entry_time(const EntryHeader& header) {

@@ -125,12 +125,10 @@ std::uint64_t compute_serialized_digest(ValueType type, std::string_view seriali
 }
 
 std::uint32_t compute_serialized_order_digest(std::string_view serialized_list) {
-  OrderHasher hasher;
-  hasher.add_list_end();
+  OrderHash hash;
   for (ColumnReader reader(serialized_list); reader.has_next();)
-    hasher.add_element(reader.read_value());
-  hasher.add_list_end();
-  return hasher.get_digest();
+    hash.append(OrderHash::from_element(reader.read_value()));
+  return hash.value;
 }
 
 void find_field_deadlines(std::string_view serialized, BlockHeader& header) {

@@ -143,6 +143,17 @@ void LayeredList::visit_elements(std::size_t first_index, bool is_reversed,
   }
 }
 
+OrderHash LayeredList::compute_hash(std::size_t first_index, std::size_t count) const {
+  OrderHash hash;
+  while (hash.count < count) {
+    const std::size_t index = first_index + hash.count;
+    const Location location = locate(find_edit(index), index);
+    hash.append(location.layer->compute_hash(
+        location.index, std::min(count - hash.count, location.end - location.index)));
+  }
+  return hash;
+}
+
 bool LayeredList::release_memory(std::size_t& budget) {
   for (; !edits_.empty(); edits_.pop_back()) {
     if (budget == 0 || !edits_.back().inserted.release_memory(budget)) return false;

@@ -29,6 +29,7 @@ class LayeredList {
   void erase(std::size_t first_index, std::size_t count);
   // Precondition: `first_index` < size().
   void visit_elements(std::size_t first_index, bool is_reversed, List::Visitor visit) const;
+  OrderHash compute_hash(std::size_t first_index, std::size_t count) const;
 
   bool release_memory(std::size_t& budget);
 

@@ -18,14 +18,31 @@ constexpr Threshold kMaxChunkElementCount{"list_chunk_elements", 128, 2, 8};
 constexpr std::size_t kMaxChunkBytes = 4096;
 constexpr std::size_t kMaxInlineElementBytes = 512;
 
-// The record is the element, or an ExternalString. The packed form has no external elements.
+// The record is the element, or its OrderHash::value and an ExternalString. The packed form has no
+// external elements.
 constexpr std::uint16_t kInlineTag = 0;
 constexpr std::uint16_t kExternalTag = 1;
+constexpr std::size_t kHashBytes = sizeof(std::uint32_t);
+
+ExternalString load_external_string(std::string_view record) {
+  return load_unaligned<ExternalString>(record.data() + kHashBytes);
+}
 
 std::string_view get_chunk_element(const PackedArray& elements, std::size_t index) {
   const std::string_view record = elements.get_record(index);
   if (elements.get_tag(index) == kInlineTag) return record;
-  return load_unaligned<ExternalString>(record.data()).get_view();
+  return load_external_string(record).get_view();
+}
+
+OrderHash hash_elements(const PackedArray& elements, std::size_t first_index, std::size_t count) {
+  OrderHash hash;
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    const std::string_view record = elements.get_record(index);
+    hash.append(elements.get_tag(index) == kInlineTag
+                    ? OrderHash::from_element(record)
+                    : OrderHash{load_unaligned<std::uint32_t>(record.data()), 1});
+  }
+  return hash;
 }
 
 void insert_inline(PackedArray& elements, std::size_t index, std::string_view element) {
@@ -60,7 +77,8 @@ class List::Chunks : public DataAllocated {
  public:
   explicit Chunks(PackedArray elements)
       : size_(elements.size()), memory_bytes_(elements.get_memory_bytes()) {
-    chunks_.push_back({std::move(elements), 0});
+    const OrderHash hash = hash_elements(elements, 0, size_);
+    chunks_.push_back({std::move(elements), 0, hash.value});
   }
   Chunks(Chunks&&) = default;
   Chunks& operator=(const Chunks&) = delete;
@@ -82,13 +100,18 @@ class List::Chunks : public DataAllocated {
   void insert(std::size_t index, std::string_view element) {
     Location location = locate(index);
     if (is_full(chunks_[location.chunk].elements)) location = split_chunk(location);
-    PackedArray& elements = chunks_[location.chunk].elements;
+    Chunk& chunk = chunks_[location.chunk];
+    const OrderHash hash = OrderHash::from_element(element);
+    chunk.update_hash(location.offset, 0, hash);
+    PackedArray& elements = chunk.elements;
     memory_bytes_ -= elements.get_memory_bytes();
     if (element.size() <= kMaxInlineElementBytes) {
       insert_inline(elements, location.offset, element);
     } else {
-      store_unaligned(elements.insert_record(location.offset, kExternalTag, sizeof(ExternalString)),
-                      ExternalString::create(element, memory_bytes_));
+      char* const record = elements.insert_record(location.offset, kExternalTag,
+                                                  kHashBytes + sizeof(ExternalString));
+      store_unaligned(record, hash.value);
+      store_unaligned(record + kHashBytes, ExternalString::create(element, memory_bytes_));
     }
     memory_bytes_ += elements.get_memory_bytes();
     record_size_change(location.chunk, 1);
@@ -101,6 +124,7 @@ class List::Chunks : public DataAllocated {
     for (std::size_t offset = first.offset; count > 0; offset = 0, ++end_chunk) {
       PackedArray& elements = chunks_[end_chunk].elements;
       const std::size_t erased_count = std::min(count, elements.size() - offset);
+      chunks_[end_chunk].update_hash(offset, erased_count, {});
       erase_from_chunk(elements, offset, erased_count);
       record_size_change(end_chunk, -static_cast<std::int64_t>(erased_count));
       count -= erased_count;
@@ -123,6 +147,16 @@ class List::Chunks : public DataAllocated {
     while (visit_chunk_backward(chunks_[chunk].elements, end_index, visit) && chunk > 0) {
       end_index = chunks_[--chunk].elements.size();
     }
+  }
+
+  OrderHash compute_hash(std::size_t first_index, std::size_t count) const {
+    OrderHash hash;
+    for (auto [chunk, offset] = locate(first_index); hash.count < count; ++chunk, offset = 0) {
+      const std::size_t available_count = chunks_[chunk].elements.size() - offset;
+      hash.append(
+          chunks_[chunk].compute_hash(offset, std::min(count - hash.count, available_count)));
+    }
+    return hash;
   }
 
   bool release_memory(std::size_t& budget) {
@@ -157,8 +191,27 @@ class List::Chunks : public DataAllocated {
   static constexpr std::size_t kFixedBytes = 704;
 
   struct Chunk {
+    OrderHash get_hash() const { return {hash_value, elements.size()}; }
+
+    OrderHash compute_hash(std::size_t offset, std::size_t count) const {
+      if (2 * count <= elements.size()) return hash_elements(elements, offset, count);
+      const std::size_t end = offset + count;
+      return get_hash()
+          .remove_suffix(hash_elements(elements, end, elements.size() - end))
+          .remove_prefix(hash_elements(elements, 0, offset));
+    }
+
+    // Call this before `elements` changes.
+    void update_hash(std::size_t offset, std::size_t removed_count, OrderHash inserted) {
+      hash_value =
+          get_hash()
+              .replace_range(compute_hash(0, offset), compute_hash(offset, removed_count), inserted)
+              .value;
+    }
+
     PackedArray elements;
     std::int64_t stored_position;  // See get_position().
+    std::uint32_t hash_value = 0;
   };
 
   using ChunkDeque = std::deque<Chunk, DataAllocator<Chunk>>;
@@ -217,24 +270,29 @@ class List::Chunks : public DataAllocated {
     }
     const std::size_t kept_count = offset == count ? count : count / 2;
     add_chunk(chunk + 1, get_position(chunk) + static_cast<std::int64_t>(kept_count));
-    move_elements(chunks_[chunk].elements, kept_count, chunks_[chunk + 1].elements);
+    move_elements(chunks_[chunk], kept_count, chunks_[chunk + 1]);
     return offset < kept_count ? location : Location{chunk + 1, offset - kept_count};
   }
 
   void merge_with_next(std::size_t chunk) {
     if (chunk + 1 >= chunks_.size()) return;
-    PackedArray& left = chunks_[chunk].elements;
-    PackedArray& right = chunks_[chunk + 1].elements;
+    const PackedArray& left = chunks_[chunk].elements;
+    const PackedArray& right = chunks_[chunk + 1].elements;
     if (left.size() + right.size() > kMaxChunkElementCount.get() / 2 ||
         left.get_used_bytes() + right.get_used_bytes() > kMaxChunkBytes / 2) {
       return;
     }
-    move_elements(right, 0, left);
+    move_elements(chunks_[chunk + 1], 0, chunks_[chunk]);
     remove_chunks(chunk + 1, chunk + 2);
   }
 
-  // Appends the elements of `source` from `first_index` on to `destination`.
-  void move_elements(PackedArray& source, std::size_t first_index, PackedArray& destination) {
+  // Appends the elements of `source_chunk` from `first_index` on to `destination_chunk`.
+  void move_elements(Chunk& source_chunk, std::size_t first_index, Chunk& destination_chunk) {
+    PackedArray& source = source_chunk.elements;
+    PackedArray& destination = destination_chunk.elements;
+    const OrderHash moved = source_chunk.compute_hash(first_index, source.size() - first_index);
+    source_chunk.hash_value = source_chunk.get_hash().remove_suffix(moved).value;
+    destination_chunk.hash_value = destination_chunk.get_hash().append(moved).value;
     memory_bytes_ -= source.get_memory_bytes() + destination.get_memory_bytes();
     destination.splice_records(destination.size(), source, first_index,
                                source.size() - first_index);
@@ -260,7 +318,7 @@ class List::Chunks : public DataAllocated {
     std::size_t external_count = 0;
     for (std::size_t index = first_index; index < first_index + count; ++index) {
       if (elements.get_tag(index) != kExternalTag) continue;
-      load_unaligned<ExternalString>(elements.get_record(index).data()).release(memory_bytes_);
+      load_external_string(elements.get_record(index)).release(memory_bytes_);
       ++external_count;
     }
     memory_bytes_ -= elements.get_memory_bytes();
@@ -337,6 +395,13 @@ void List::visit_backward(std::size_t first_index, Visitor visit) const {
     return layers->visit_elements(first_index, /*is_reversed=*/true, visit);
   if (!is_packed()) return storage_.get_large().visit_backward(first_index, visit);
   visit_chunk_backward(storage_.get_packed(), first_index + 1, visit);
+}
+
+OrderHash List::compute_hash(std::size_t first_index, std::size_t count) const {
+  if (count == 0) return {};
+  if (const auto* layers = storage_.find_layered()) return layers->compute_hash(first_index, count);
+  return is_packed() ? hash_elements(storage_.get_packed(), first_index, count)
+                     : storage_.get_large().compute_hash(first_index, count);
 }
 
 List List::clone() const {

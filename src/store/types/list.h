@@ -5,6 +5,7 @@
 
 #include <string_view>
 
+#include "store/types/order_hash.h"
 #include "store/types/packed_or_large.h"
 
 namespace keelkv::store {
@@ -39,6 +40,9 @@ class List {
   // Visit `first_index` and the elements after or before it; nothing if it is out of range.
   void visit_forward(std::size_t first_index, Visitor visit) const;
   void visit_backward(std::size_t first_index, Visitor visit) const;
+
+  // Takes time in proportion to the chunks of the range, and reads no long element.
+  OrderHash compute_hash(std::size_t first_index, std::size_t count) const;
 
   List clone() const;
   bool release_memory(std::size_t& budget);

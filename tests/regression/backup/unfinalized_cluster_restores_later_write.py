@@ -8,8 +8,6 @@ from regression.backup.disputed_time import restore_before_disputed_write
 from regression.documented.cluster_helpers import SmallCluster
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "an entry from before cluster version 3 cannot say that its time is disputed"
-
 
 class UnfinalizedCluster(SmallCluster):
     """Release 0.3 creates the cluster, and the current release runs each node that restarts."""

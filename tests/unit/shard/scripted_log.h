@@ -75,8 +75,8 @@ class ScriptedSession final : public log::LogSession {
   Lsn get_last_lsn() const override { return is_leader_ ? last_lsn_ : commit_position_.lsn; }
   Epoch get_epoch() const override { return status.leader_epoch; }
   const log::SessionStatus& get_status() const override { return status; }
-  Lsn append(std::string_view record) override {
-    uncommitted_records.emplace_back(record);
+  Lsn append_prefixed(std::string_view prefix, std::string_view record) override {
+    uncommitted_records.emplace_back(prefix).append(record);
     return ++last_lsn_;
   }
   log::Position seal_entry() override { return {get_epoch(), get_last_lsn()}; }

@@ -42,6 +42,11 @@ class ListModelTest : public RandomWorkloadTest {
       return !HasFailure();
     });
     ASSERT_EQ(index, 0U);
+    const std::size_t count = draw_index(model_.size() - first_index);
+    OrderHash expected;
+    while (expected.count < count)
+      expected.append(OrderHash::from_element(make_string(model_[first_index + expected.count])));
+    ASSERT_EQ(list_.compute_hash(first_index, count).value, expected.value);
   }
 
   List list_;
