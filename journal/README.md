@@ -246,6 +246,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [late-import-requests.md](late-import-requests.md): A late request of a finished import overwrote newer writes.
 - [late-memory-pressure.md](late-memory-pressure.md): Expansions waited for a measurement to raise the memory pressure.
 - [late-request-of-killed-import.md](late-request-of-killed-import.md): A late request of a killed import overwrote newer writes.
+- [late-token-of-killed-repair.md](late-token-of-killed-repair.md): A killed repair's late request changed a token.
 - [leader-waits-for-unverified-refill.md](leader-waits-for-unverified-refill.md): A leader without a quorum prevented a forced recovery.
 - [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
 - [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.
@@ -368,4 +369,5 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [wait-counts-diverged-replica.md](wait-counts-diverged-replica.md): WAIT counted a replica of a discarded log.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.
 - [writes-on-full-log-disks.md](writes-on-full-log-disks.md): Writes on full log disks took the space that recovery needs.
+- [written-key-blocks-repair.md](written-key-blocks-repair.md): A repair failed on a key that clients kept writing.
 - [xread-resend-skips-entries.md](xread-resend-skips-entries.md): Bug: a resent XREAD with `$` skipped entries.

@@ -35,7 +35,8 @@ Later fixes cover [a target that is still loading](recovered-source-serves-early
 
 ## Cost
 
-One lookup in the topology for each request with a key. `CorrectSlots` needs cluster version 3; before that, slots without an owner stay unserved.
+One lookup in the topology for each request with a key. A primary of release 0.3 gets no `CorrectSlots`, so its slots stay unserved until its node is upgraded.
+At first the command waited for finalization, and 12 of 60 writes failed until then (`unfinalized_recovery_of_move_target_leaves_slots_unserved`).
 
 ## Tests
 

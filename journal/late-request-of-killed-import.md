@@ -21,5 +21,4 @@ A late request can still apply to a key that nobody has changed, as any write of
 
 **Tests.** `tests/integration/test_killed_transfers.py`, for each kind of request of both tools.
 
-**Cost.** One `WATCH` for each key, and one round trip for each batch. The user needs `+watch +unwatch`. The tool fails if a key is written during every attempt for 60 s.
-An independent model reviewer reached that with 70 writes a second and a tool 20 ms away, but not with 480 on loopback. An unconditional last attempt would bring the bug back for such keys.
+**Cost.** One `WATCH` for each key, and one round trip for each batch. The user needs `+watch +unwatch`. [written-key-blocks-repair.md](written-key-blocks-repair.md) covers keys that clients keep writing.

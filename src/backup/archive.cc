@@ -118,6 +118,7 @@ std::uint64_t get_copy_number(std::string_view name) {
 Result<bool> adopt_newest_copy(ObjectStore& store, Catalog& catalog) {
   KEELKV_ASSIGN_OR_RETURN(const auto names, store.list_objects(kCatalogCopyDirectory));
   const std::uint64_t stored_number = catalog.copy_number;
+  const UnixMilliseconds stored_time = catalog.complete_until;
   for (const std::string& name : names) {
     if (get_copy_number(name) <= stored_number) continue;
     const Result<std::string> payload = read_payload(store, name);
@@ -128,6 +129,10 @@ Result<bool> adopt_newest_copy(ObjectStore& store, Catalog& catalog) {
       continue;
     }
     KEELKV_ASSIGN_OR_RETURN(Catalog copy, decode<Catalog>(*payload));
+    // Release 0.3 writes no number and no copy, so only the time shows whether its write was late.
+    if (stored_number == 0 &&
+        (copy.cluster_id != catalog.cluster_id || copy.complete_until <= stored_time))
+      continue;
     // A copy whose own write was late shares its number with a later one.
     if (std::pair(copy.copy_number, copy.complete_until) >
         std::pair(catalog.copy_number, catalog.complete_until)) {
@@ -137,10 +142,9 @@ Result<bool> adopt_newest_copy(ObjectStore& store, Catalog& catalog) {
   return true;
 }
 
-// A catalog without a number is the newest one, because release 0.3 writes no copies.
 Result<Catalog> find_newest_catalog(ObjectStore& store, Catalog catalog) {
   constexpr int kMaxAttemptCount = 16;
-  if (catalog.copy_number == 0) return catalog;
+  if (catalog.copy_number == 0 && !store.may_complete_writes_late()) return catalog;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     KEELKV_ASSIGN_OR_RETURN(const bool is_newest, adopt_newest_copy(store, catalog));
     if (is_newest) break;

@@ -25,6 +25,15 @@ client::Request make_scan_request(Slot slot, std::string cursor) {
   return {slot, {"TOKENSCAN", get_slot_tag(slot), std::move(cursor), "DETAILS"}};
 }
 
+client::Command make_expired_token_command(Slot slot, std::uint8_t version) {
+  return {"TOKENSET",
+          get_slot_tag(slot),
+          std::string(server::kTokenHashBytes, '0'),
+          TokenValue{.version = version}.encode(),
+          "1",
+          "NX"};
+}
+
 // In format 1, the name is the token itself.
 std::optional<server::TokenReference> find_reference(std::string_view name, std::uint8_t version) {
   return version >= TokenValue::kWideScopeVersion ? server::TokenReference::decode(name)
@@ -85,6 +94,7 @@ Status TokenRepair::connect() {
     KEELKV_ASSIGN_OR_RETURN(const auto sizes, client_.execute_on_all_shards({"DBSIZE"}));
     covers_all_keys_ = std::ranges::count(sizes, 0, &resp::Reply::integer) == std::ssize(sizes);
   }
+  KEELKV_RETURN_IF_ERROR(fence_earlier_runs());
   Status status = find_slots_with_tokens();
   if (!status && status.error().message.contains("wrong number of arguments")) {
     status.error().message += "; upgrade every node to release 0.4 first";
@@ -93,14 +103,30 @@ Status TokenRepair::connect() {
   return status;
 }
 
+// A late request of a killed run would otherwise change a token after this run has examined it.
+Status TokenRepair::fence_earlier_runs() {
+  std::set<io::Endpoint> primaries;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if ((selector_ && !selector_->get_slots()[slot]) ||
+        !primaries.insert(client_.get_primaries()[slot]).second)
+      continue;
+    client::Command command = make_expired_token_command(slot, TokenValue::kUnscopedVersion);
+    command.emplace_back("FENCE");
+    // See find_max_token_version() for the other errors.
+    const Result<resp::Reply> reply = client_.execute_on_key(std::move(command));
+    if (!reply && reply.error().code == ErrorCode::kUnavailable)
+      return std::unexpected(reply.error());
+  }
+  return {};
+}
+
 // TOKENSET validates an expired token, and stores nothing. Other errors, such as NOPERM, must not
 // fail a restore that has no token to write.
 void TokenRepair::find_max_token_version() {
   const Slot slot = selector_ ? make_slot_ranges(selector_->get_slots()).front().first : 0;
   for (; max_token_version_ > TokenValue::kUnscopedVersion; --max_token_version_) {
-    const Result<resp::Reply> reply = client_.execute_on_key(
-        {"TOKENSET", get_slot_tag(slot), std::string(server::kTokenHashBytes, '0'),
-         TokenValue{.version = max_token_version_}.encode(), "1", "NX"});
+    const Result<resp::Reply> reply =
+        client_.execute_on_key(make_expired_token_command(slot, max_token_version_));
     if (reply || !reply.error().message.contains("a token of format")) return;
   }
 }
@@ -211,12 +237,15 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
     }));
   }
   const std::lock_guard lock(mutex_);
+  Deadlines deadlines;
   if (selected_tag_ || slots_with_tokens_[slot]) {
-    KEELKV_RETURN_IF_ERROR(
-        visit_tokens(slot, [&](Token token) { examine_token(std::move(token), shard); }));
+    KEELKV_RETURN_IF_ERROR(visit_tokens(slot, [&](Token token) {
+      deadlines[token.name] = token.deadline;
+      examine_token(std::move(token), shard);
+    }));
   }
   if (selector_ && !selected_tag_ && !slots_with_selected_keys_[slot]) return {};
-  return restore_archived_tokens(slot, shard);
+  return restore_archived_tokens(slot, shard, deadlines);
 }
 
 void TokenRepair::mark_examined(const Token& token) {
@@ -261,7 +290,8 @@ void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
 
 // If the cluster lacks an archived token, the keys that are not restored lack its write. The
 // cluster ignores a token that has expired, which this machine's clock must not decide.
-Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard) {
+Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
+                                            const Deadlines& deadlines) {
   for (const store::Entry* entry : list_archived_tokens(shard, slot)) {
     TokenValue value = TokenValue::decode(entry->get_string());
     if (value.version < TokenValue::kUnscopedVersion || entry->get_deadline() == store::kNoDeadline)
@@ -277,7 +307,11 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard) {
     requests_.push_back({slot,
                          {"TOKENSET", get_slot_tag(slot), token.name, value.encode(),
                           std::to_string(token.deadline)}});
-    if (invalidates) requests_.back().command.emplace_back("NX");
+    client::Command& command = requests_.back().command;
+    command.emplace_back(invalidates ? "NX" : "IFDEADLINE");
+    if (!invalidates)
+      command.push_back(
+          std::to_string(deadlines.contains(token.name) ? deadlines.at(token.name) : 0));
     // The token's own slot may not be selected. If it is, it overwrites this invalidated token.
     if (const auto reference = find_reference(token.name, token.version); reference && selector_) {
       requests_.push_back({reference->slot,
@@ -362,7 +396,10 @@ Status TokenRepair::remove_token(const Token& token, bool invalidates) {
 
 Status TokenRepair::flush_requests(std::size_t min_count) {
   if (requests_.size() < min_count) return {};
-  for (client::Request& request : requests_) request.is_fenced = true;
+  for (client::Request& request : requests_) {
+    request.is_fenced = true;
+    request.watched_key = client::make_fence_key(request.slot);
+  }
   KEELKV_RETURN_IF_ERROR(client_.execute_idempotent(std::exchange(requests_, {})));
   return {};
 }

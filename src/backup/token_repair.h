@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <mutex>
@@ -59,6 +60,9 @@ class TokenRepair {
   // This says how many of a token's keys return to their archived state.
   enum class Coverage : std::uint8_t { kUnknown, kNone, kSome, kAll };
 
+  // The key is the name of a token in the cluster.
+  using Deadlines = absl::flat_hash_map<std::string, UnixMilliseconds>;
+
   struct Token {
     Slot slot = 0;
     std::string name;
@@ -90,13 +94,14 @@ class TokenRepair {
 
   Status find_slots_with_tokens();
   void find_max_token_version();
+  Status fence_earlier_runs();
   Status visit_tokens(Slot slot, const std::function<void(Token)>& visit);
   bool is_key_of_later_token(std::string_view name) const;
   Coverage compute_coverage(const Token& token) const;
   void mark_examined(const Token& token);
   void add_if_unarchived(Token token);
   void examine_token(Token token, RebuiltShard& shard);
-  Status restore_archived_tokens(Slot slot, RebuiltShard& shard);
+  Status restore_archived_tokens(Slot slot, RebuiltShard& shard, const Deadlines& deadlines);
   Status invalidate_concurrent_tokens();
   Status remove_token(const Token& token, bool invalidates);
   Status flush_requests(std::size_t min_count = 0);

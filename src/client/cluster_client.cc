@@ -18,6 +18,9 @@ constexpr Duration kTopologyTimeout = 2s;
 constexpr Duration kReplyTimeout = 15s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr std::size_t kFenceIdLength = 24;
+// The pause ends with the write, so this bounds only the two round trips of an attempt.
+constexpr Duration kWritePause = 500ms;
+constexpr int kAttemptCountWithoutPause = 2;
 constexpr const char* kFenceSeconds = "86400";
 
 bool is_unavailable(const Error& error) { return error.code == ErrorCode::kUnavailable; }
@@ -34,6 +37,8 @@ Command make_conditional_command(const Request& request, std::string_view fence_
   if (request.is_fenced)
     command = {"IDEMPOTENT", make_fence_token(request.slot, fence_id), "NOSTORE"};
   if (request.watched_key) command.insert(command.end(), {"IFWATCHED", *request.watched_key});
+  if (request.pause_ms > 0)
+    command.insert(command.end(), {"PAUSE", std::to_string(request.pause_ms)});
   command.insert(command.end(), wrapped_begin, request.command.end());
   return command;
 }
@@ -259,11 +264,17 @@ std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Req
     if (is_refused(index)) refused_indexes.push_back(index);
   }
   const MonotonicTime deadline = std::min(MonotonicClock::now() + options_.timeout, deadline_);
-  while (!refused_indexes.empty() && MonotonicClock::now() < deadline) {
+  Duration attempt_duration{};
+  for (int attempt = 0; !refused_indexes.empty() && MonotonicClock::now() < deadline; ++attempt) {
     std::vector<Request> refused_requests;
     refused_requests.reserve(refused_indexes.size());
     for (const std::size_t index : refused_indexes) refused_requests.push_back(requests[index]);
+    if (attempt >= kAttemptCountWithoutPause && attempt_duration < kWritePause) {
+      for (Request& request : refused_requests) request.pause_ms = kWritePause / 1ms;
+    }
+    const MonotonicTime start_time = MonotonicClock::now();
     std::vector<Result<resp::Reply>> new_replies = attempt_requests(refused_requests);
+    attempt_duration = MonotonicClock::now() - start_time;
     for (std::size_t position = 0; position < refused_indexes.size(); ++position)
       replies[refused_indexes[position]] = std::move(new_replies[position]);
     std::erase_if(refused_indexes, std::not_fn(is_refused));

@@ -41,6 +41,8 @@ struct Request {
   // it outlives this process. The client repeats a refused write, after the other requests. It
   // needs `is_fenced`, or a command that begins with IDEMPOTENT token EX seconds.
   std::optional<std::string> watched_key = {};
+  // The client sets this for the repetitions. See the PAUSE option of IDEMPOTENT.
+  std::int64_t pause_ms = 0;
 };
 
 // Returns the key, which never exists, that the scope of a fence's token names.

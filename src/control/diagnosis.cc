@@ -118,8 +118,8 @@ class Diagnosis {
     }
     for (const ShardId id : list_shards_with_wrong_slots(state_.map, view_)) {
       add_shard_problem(id, "its slots differ from those in the cluster map",
-                        "the controller corrects that once every shard has a primary and any "
-                        "upgrade is finalized");
+                        "the controller corrects that once every shard has a primary and the data "
+                        "nodes are upgraded");
     }
   }
 

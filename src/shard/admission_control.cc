@@ -102,6 +102,31 @@ Admission AdmissionControl::wait_for_offload(ReplyGate& gate) {
   return wait_for_admission(gate, waiting_since);
 }
 
+void AdmissionControl::pause_other_writers(const ReplyGate& gate, Slot slot, Duration duration) {
+  const MonotonicTime now = context_.now;
+  if (duration > Duration() && now - pause_end_time_ >= pause_end_time_ - pause_start_time_) {
+    exclusive_writer_ = &gate;
+    exclusive_slots_.reset();
+    pause_start_time_ = now;
+    pause_end_time_ = now + std::min(duration, context_.options.reply_timeout / 3);
+  }
+  if (exclusive_writer_ != &gate) return;
+  exclusive_slots_[slot] = duration > Duration();
+  if (exclusive_slots_.any()) return;
+  exclusive_writer_ = nullptr;
+  pause_end_time_ = std::min(pause_end_time_, now);
+  context_.tracker->wake_state_waiters();
+}
+
+bool AdmissionControl::wait_for_exclusive_writer(ReplyGate& gate, const Request& request) {
+  if (context_.now >= pause_end_time_) exclusive_writer_ = nullptr;
+  if (exclusive_writer_ == nullptr || exclusive_writer_ == &gate ||
+      request.access != Access::kWrite || !request.slot || !exclusive_slots_[*request.slot])
+    return false;
+  context_.tracker->wait_for_state_change(gate.admission_waiter_);
+  return true;
+}
+
 void AdmissionControl::pause_writes(const SlotSet& slots) {
   context_.slots.pause_writes(slots);
   if (slots.none()) wake_slot_waiters();

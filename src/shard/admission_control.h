@@ -44,6 +44,9 @@ class AdmissionControl {
       : context_(context), forks_(forks) {}
 
   Admission admit(ReplyGate& gate, const Request& request) {
+    if (exclusive_writer_ != nullptr && wait_for_exclusive_writer(gate, request)) [[unlikely]] {
+      return Admission::kWait;
+    }
     if (context_.is_accepting_commands && !context_.is_offloaded() &&
         request.wait_reason == store::WaitReason::kNone &&
         context_.slots.is_admitted(request.slot, request.access == Access::kWrite) &&
@@ -60,6 +63,10 @@ class AdmissionControl {
   // Wakes the owner of `gate` at the next clock sample or tick. The first call for a request asks
   // the log's members for samples.
   void wait_for_clock_sample(ReplyGate& gate);
+
+  // Makes the writes of other gates to `slot` wait for `duration`. With 0, they continue. A call
+  // has no effect if it would pause writes for more than half of the time.
+  void pause_other_writers(const ReplyGate& gate, Slot slot, Duration duration);
 
   // Both make requests wait for a slot move, until the next call lifts the pause.
   void pause_writes(const SlotSet& slots);
@@ -78,6 +85,8 @@ class AdmissionControl {
   Histogram& get_commit_latency() { return commit_latency_; }
 
  private:
+  // Returns whether `request` waits.
+  bool wait_for_exclusive_writer(ReplyGate& gate, const Request& request);
   Admission admit_slow_path(ReplyGate& gate, const Request& request);
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
   Admission wait_for_backlog(ReplyGate& gate);
@@ -95,6 +104,11 @@ class AdmissionControl {
   BacklogLimit backlog_limit_{context_.options.reply_timeout / 8};
   std::int64_t last_backlog_ticket_ = 0;
   Histogram commit_latency_;
+  // These belong to pause_other_writers(). The pointer is only compared, and may dangle.
+  const ReplyGate* exclusive_writer_ = nullptr;
+  SlotSet exclusive_slots_;
+  MonotonicTime pause_start_time_;
+  MonotonicTime pause_end_time_;
 };
 
 }  // namespace keelkv::shard

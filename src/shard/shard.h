@@ -32,6 +32,9 @@ class Shard final {
     return admission_.admit(gate, request);
   }
   void wait_for_clock_sample(ReplyGate& gate) { admission_.wait_for_clock_sample(gate); }
+  void pause_other_writers(const ReplyGate& gate, Slot slot, Duration duration) {
+    admission_.pause_other_writers(gate, slot, duration);
+  }
 
   // Runs `command(store::Transaction&)`, which appends its reply to the gate's buffer, and logs its
   // writes as one record. Precondition: admit() has just returned kExecute.

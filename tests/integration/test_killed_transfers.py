@@ -12,7 +12,7 @@ from harness.client_sites import get_site_addresses
 from harness.recording_proxy import RecordingProxy
 from harness.resp import wait_for_input
 from test_import_export import LIBRARY, encode_file, encode_string_key
-from test_key_repair import execute_all, record_time
+from test_key_repair import execute_all, record_time, repair_keys
 
 LARGE_SIZE = 2_000_000
 KEYS = ("{p}:small", "{p}:large", "{p}:created")
@@ -101,6 +101,35 @@ def test_killed_restore_undoes_no_later_write(cluster, tmp_path, command_name, s
     assert_killed_tool_undoes_no_write(cluster, command_name, *arguments)
 
 
+@pytest.mark.parametrize("later_event", ["resend", "repair_without_token", "repair_with_token"])
+def test_killed_repair_changes_no_later_token(cluster, tmp_path, later_event):
+    archive = ["--archive", tmp_path / "archive"]
+    payment = ("IDEMPOTENT", "{p}:payment", "DECRBY", "{p}:gold", 10)
+    execute_all(cluster, ("SET", "{p}:gold", 100))
+    unpaid_time = record_time()
+    execute_all(cluster, payment)
+    paid_time = record_time()
+    run_backup_once(cluster, archive)
+    if later_event == "repair_with_token":
+        held_bytes, killed_time, later_time = b"TOKENDEL", unpaid_time, paid_time
+    else:
+        # Only the TOKENSET of the payment contains its reply.
+        held_bytes, killed_time, later_time = b":90\r\n", paid_time, unpaid_time
+        repair_keys(archive, cluster, unpaid_time, "--hash-tag", "p")
+    arguments = ["restore", *archive, "--time", killed_time, "--replace", "--hash-tag", "p"]
+    with HoldingProxy(cluster.wait_for_primary()["address"], held_bytes) as proxy:
+        with proxy.start_tool(*arguments) as process:
+            process.kill()
+        if later_event == "resend":
+            execute_all(cluster, ("SET", "{p}:gold", 50), payment)
+        else:
+            repair_keys(archive, cluster, later_time, "--hash-tag", "p")
+        proxy.deliver_request()
+    expected_gold = 40 if later_event == "resend" else 90
+    with cluster.create_client() as client:
+        assert client.execute(*payment) == int(client.execute("GET", "{p}:gold")) == expected_gold
+
+
 @pytest.mark.parametrize("command_name", [b"RESTORE", b"RENAME", b"LOAD"])
 def test_running_import_repeats_a_refused_write(cluster, input_path, command_name):
     conflicting_write = NEW_WRITES[{b"RESTORE": 0, b"RENAME": 1, b"LOAD": -1}[command_name]]
@@ -129,3 +158,14 @@ def test_ifwatched_depends_only_on_its_key(cluster):
             assert [write_key(connection, key) for key in ("{p}a", "{p}b")] == ["CHANGED", "OK"]
             primary.execute("FLUSHALL")
             assert write_key(connection, "{p}missing") == "CHANGED"
+
+
+def test_write_pause_ends_without_its_client(cluster):
+    command = ("IDEMPOTENT", "{p}", "NOSTORE", "IFWATCHED", "{p}a", "PAUSE")
+    with cluster.connect_to_primary() as connection:
+        replies = connection.execute_pipeline(
+            [(*command, pause_ms, "SET", "{p}a", "tool") for pause_ms in (501, 500)]
+        )
+    assert [str(reply).split()[0] for reply in replies] == ["ERR", "CHANGED"]
+    with cluster.create_client() as client:
+        assert client.execute("SET", "{p}a", "client", "GET") is None

@@ -337,7 +337,6 @@ void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input) {
 
 void plan_slot_corrections(const ClusterMap& map, const PlanningInput& input,
                            std::vector<CopyCommand>& commands) {
-  if (map.get_version() < ClusterVersion::k3) return;
   const std::optional<Primaries> primaries = find_settled_primaries(map, input);
   // The map of a deposed controller lacks moves too.
   if (!primaries || has_unknown_moves(map, input.view)) return;
@@ -347,6 +346,8 @@ void plan_slot_corrections(const ClusterMap& map, const PlanningInput& input,
   for (const auto& [id, slots] : assign_slots(map, *primaries)) {
     if (!primaries->contains(id)) continue;
     const auto& [node, status] = primaries->at(id);
+    // Release 0.3 lacks the command, but replays its record.
+    if (input.view.get_node(node).supported_version < ClusterVersion::k3) continue;
     const SlotSet owned_slots = make_slot_set(status->owned_slots);
     const SlotSet corrected_slots = slots & (owned_slots | grantable_slots);
     if (corrected_slots == owned_slots) continue;

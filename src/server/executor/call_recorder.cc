@@ -17,8 +17,9 @@ bool wraps_other_command(commands::Arguments arguments) {
   if (arguments.size() <= 2) return false;
   std::size_t index = commands::is_keyword(arguments[2], "ex") ? 4 : 2;
   if (commands::is_keyword(arguments[2], "nostore")) index = 3;
-  if (index + 2 < arguments.size() && commands::is_keyword(arguments[index], "ifwatched"))
-    index += 2;
+  for (const std::string_view option : {"ifwatched", "pause"}) {
+    if (index + 2 < arguments.size() && commands::is_keyword(arguments[index], option)) index += 2;
+  }
   return index < arguments.size() &&
          data_commands.resolve_command(arguments.subspan(index)) == nullptr;
 }

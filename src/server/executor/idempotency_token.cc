@@ -22,6 +22,7 @@ using namespace commands;
 namespace {
 
 constexpr std::int64_t kMaxTokenSeconds = 30 * 24 * 3600;
+constexpr std::int64_t kMaxPauseMs = 500;
 constexpr std::size_t kMaxTokenBytes = 1024;
 
 void visit_commands(const AtomicRequest& request, auto visit) {
@@ -96,6 +97,8 @@ TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_ver
     request.stores_reply = false;
   }
   if (reader.accept_keyword("ifwatched", 2)) request.watched_key = reader.read_next();
+  if (request.watched_key && reader.accept_keyword("pause", 2))
+    request.pause_ms = parse_integer_in_range(reader.read_next(), 1, kMaxPauseMs);
   request.command = reader.get_remaining();
   return request;
 }

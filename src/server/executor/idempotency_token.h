@@ -28,6 +28,8 @@ struct TokenRequest {
   bool stores_reply = true;
   // If this is set, the request executes only while WatchSet::is_key_unchanged() holds for it.
   std::optional<std::string_view> watched_key = {};
+  // If `watched_key` refuses the request, other writes to its slot wait this long for a repetition.
+  std::int64_t pause_ms = 0;
   std::string_view user_name = {};
   commands::Arguments command;  // This is empty inside MULTI.
 };

@@ -49,6 +49,12 @@ void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter
     throw_error("{}", kCrossSlotError);
   const shard::Request request = client.make_shard_request(kWrite, slot);
   if (!admit_transaction(client, request, uses_all_slots(spec))) return;
+  if (token.pause_ms > 0) {
+    const bool is_refused = !client.get_watches().is_key_unchanged(token.watched_key.value_or(""));
+    shard::Shard& copy = *client.get_port_executor().find_shard();
+    copy.pause_other_writers(client.get_output().get_gate(), get_key_slot(token.name),
+                             is_refused ? token.pause_ms * 1ms : 0ms);
+  }
   client.execute_atomically(request, {.spec = &spec, .arguments = token.command, .token = &token});
   if (!token.watched_key) return;
   // The watches have ignored this command's writes, so a later EXEC cannot rely on them.
@@ -152,10 +158,16 @@ void execute_tokenset(CommandContext& context) {
   const std::string_view bytes = reader.read_next();
   const UnixMilliseconds deadline = parse_integer_in_range(reader.read_next(), 1, INT64_MAX);
   const bool keeps_existing = reader.accept_keyword("nx");
+  std::optional<UnixMilliseconds> expected_deadline;
+  if (!keeps_existing && reader.accept_keyword("ifdeadline", 1))
+    expected_deadline = parse_integer_in_range(reader.read_next(), 0, INT64_MAX);
+  const bool is_fence = reader.accept_keyword("fence");
   reader.expect_end();
   std::uint8_t max_version = 0;
   context.environment.use_session([&](Environment& session) {
     max_version = get_token_version(get_cluster_version(static_cast<ClientExecutor&>(session)));
+    if (is_fence)
+      static_cast<ClientExecutor&>(session).get_port_executor().get_watches().record_shard_change();
   });
   const TokenValue value = TokenValue::decode(bytes);
   if ((name.size() != kTokenHashBytes && !TokenReference::decode(name)) ||
@@ -166,7 +178,11 @@ void execute_tokenset(CommandContext& context) {
   }
   context.environment.add_byte_work(bytes.size());
   store::Key key = context.transaction.open_token(get_key_slot(context.arguments[1]), name);
-  if ((!keeps_existing || !key.exists()) && !context.transaction.has_reached(deadline))
+  // Another deadline shows that a client has used the token since the caller read it.
+  const bool may_replace =
+      !keeps_existing && (!expected_deadline || key.get_deadline() == *expected_deadline ||
+                          key.get_deadline() == deadline);
+  if ((may_replace || !key.exists()) && !context.transaction.has_reached(deadline))
     context.transaction.set_string(key, value.encode(), deadline);
   context.reply.write_ok();
 }
@@ -183,10 +199,11 @@ constexpr std::array kCommands{
     make_session_row<execute_unwatch>("unwatch", 1, kControl | kFast, kCategory),
     RowFactory{kKeyspaceCategory | kDangerousCategory}(
         "tokenset", -5, kWrite | kDenyOom | kNoScript | kNoFork, kOneKey, execute_tokenset,
-        "key name value unix-time-milliseconds [NX]"),
+        "key name value unix-time-milliseconds [NX | IFDEADLINE unix-time-milliseconds] [FENCE]"),
     make_session_row<execute_idempotent>(
         "idempotent", -2, kWrite | kNoScript | kHasToken, kCategory,
-        "token [EX seconds | NOSTORE] [IFWATCHED key] [command [arg ...]]", kOneKey),
+        "token [EX seconds | NOSTORE] [IFWATCHED key [PAUSE milliseconds]] [command [arg ...]]",
+        kOneKey),
 };
 
 }  // namespace

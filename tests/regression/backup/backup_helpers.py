@@ -108,8 +108,8 @@ class Archive:
         )
 
     @contextlib.contextmanager
-    def run_backup(self, *options, interval="100ms", environment=None):
-        command = [EXECUTABLE, *self.backup_arguments, "--interval", interval, *options]
+    def run_backup(self, *options, interval="100ms", environment=None, executable=EXECUTABLE):
+        command = [executable, *self.backup_arguments, "--interval", interval, *options]
         process = subprocess.Popen(
             [str(part) for part in command], env=self.environment | (environment or {})
         )

@@ -12,9 +12,6 @@ from harness.recording_proxy import RecordingProxy
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, HealthyCluster, run_main
 
-KNOWN_ISSUE = "a repair needs one round trip without a write to its key"
-IS_RACE_DEPENDENT = True
-
 
 class DelayingProxy(RecordingProxy):
     def forward_request(self, primary, data):

@@ -7,32 +7,20 @@
 3. Expected: 60 new keys can be written within 30 s. The keys that had moved to shard 1 may be lost.
 """
 
-from regression.scenario import poll_until, run_main
+from regression.scenario import run_main
 from regression.log.log_faults import LogCluster
-from regression.log.reshard_recovery import lose_two_members, reshard_without_member
+from regression.log.reshard_recovery import (
+    check_new_writes,
+    lose_two_members,
+    reshard_without_member,
+)
 
 
 def main():
     with LogCluster(3, "--log-nodes", 2) as cluster:
         cluster.write_keys("old", 60)
         lose_two_members(cluster, reshard_without_member(cluster, 2))
-        errors = {f"new:{index}": None for index in range(60)}
-
-        def write_remaining_keys():
-            for key in list(errors):
-                errors[key] = cluster.call("SET", key, "value", deadline_s=0.2)
-                if errors[key] == "OK":
-                    del errors[key]
-            return not errors
-
-        poll_until(write_remaining_keys, 30)
-        return (
-            not errors,
-            (
-                f"expected 0 of 60 SETs to fail, got {len(errors)}, such as"
-                f" {list(errors.values())[:1]}, with problems {cluster.get_problems()}"
-            ),
-        )
+        return check_new_writes(cluster)
 
 
 run_main(main)

@@ -2,7 +2,7 @@
 
 import time
 
-from regression.scenario import IS_CONTROL, SetupError
+from regression.scenario import IS_CONTROL, SetupError, poll_until
 from regression.log.log_faults import DATA_NODES
 
 
@@ -33,3 +33,24 @@ def lose_two_members(cluster, members):
     if (result := cluster.force_recovery()) is None or result.returncode:
         raise SetupError("the forced recovery failed")
     time.sleep(5)
+
+
+def check_new_writes(cluster):
+    """Returns the result for `run_main`: whether keys in 60 slots can be written."""
+    errors = {f"new:{index}": None for index in range(60)}
+
+    def write_remaining_keys():
+        for key in list(errors):
+            errors[key] = cluster.call("SET", key, "value", deadline_s=0.2)
+            if errors[key] == "OK":
+                del errors[key]
+        return not errors
+
+    poll_until(write_remaining_keys, 30)
+    return (
+        not errors,
+        (
+            f"expected 0 of 60 SETs to fail, got {len(errors)}, such as"
+            f" {list(errors.values())[:1]}, with problems {cluster.get_problems()}"
+        ),
+    )
