@@ -116,6 +116,11 @@ void MoveTarget::postpone_import(const SlotTransfer& transfer, MonotonicTime now
               transfer.slots.back().last, import_->headroom_bytes);
   memory_retry_time_ = now + std::max(kMinMemoryRetryDelay,
                                       kMemoryRetryDelayPerImportTime * (now - import_->start_time));
+  // Only one slot state may be uncommitted, so the next attempt deletes these few chunks.
+  if (context_.slots.has_uncommitted_state()) {
+    import_.reset();
+    return send_reply({}, transfer, ImportOutcome::kInterrupted);
+  }
   send_reply(supersede_import(transfer, /*is_importing=*/false), transfer,
              ImportOutcome::kInterrupted);
 }
