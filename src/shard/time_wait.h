@@ -42,7 +42,11 @@ class TimeWait {
 
   Action record_failed_attempt(store::WaitReason reason, const log::ShardTime& time,
                                MonotonicTime now, bool is_primary, Duration primary_timeout);
-  void record_completed_attempt() { attempt_count_ = 0; }
+  // The next attempt may be much later, and must not combine later writes with this one's time.
+  void record_completed_attempt() {
+    attempt_count_ = 0;
+    effective_time_ms_.reset();
+  }
 
  private:
   bool has_fresh_sample(const log::ShardTime& time) const {

@@ -176,7 +176,7 @@ BlockedCommand::RetryResult RequestRunner::retry_blocked_command() {
       make_shard_request(request.spec->flags, blocked_command_->get_slot());
   const bool is_replica_read = get_port_executor().get_role() == shard::Role::kReplica &&
                                shard_request.access == shard::Access::kReplicaRead;
-  if (is_replica_read && !blocked_command_->is_deferred())
+  if (!blocked_command_->is_deferred())
     get_output().get_gate().get_time_wait().forget_arrival_time();
   const std::optional<MonotonicTime> min_lease_time =
       is_replica_read ? await_min_lease_time() : MonotonicTime::min();
