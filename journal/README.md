@@ -159,6 +159,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [backup-clock-votes-twice.md](backup-clock-votes-twice.md): One wrong clock decided the times of an archive.
 - [backup-compares-lsns-without-epochs.md](backup-compares-lsns-without-epochs.md): The backup compared LSNs without their epochs.
 - [backup-loses-all-log-nodes.md](backup-loses-all-log-nodes.md): A backup that missed the replacement of all log nodes stayed stuck.
+- [blocked-command-uses-old-time.md](blocked-command-uses-old-time.md): A blocked command used the time of an earlier request.
 - [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
 - [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
@@ -173,6 +174,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [corrupt-only-snapshot.md](corrupt-only-snapshot.md): A corrupt snapshot blocked the rebuild from three complete logs.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
 - [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
+- [cut-off-replica-keeps-client-cache.md](cut-off-replica-keeps-client-cache.md): A replica that was cut off left client caches stale.
 - [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
 - [cutover-empty-warning.md](cutover-empty-warning.md): A cutover's warning named neither the node nor the cause.
 - [cutover-host-names.md](cutover-host-names.md): A cutover over TLS refused replicas that it had reached by host name.
@@ -197,6 +199,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [early-finalization.md](early-finalization.md): An early finalization made all log nodes refuse their own directories.
 - [early-listed-slot.md](early-listed-slot.md): node-redis failed on the slot that lists a new shard.
 - [early-revocation-acknowledgement.md](early-revocation-acknowledgement.md): A clock jump acknowledged a revocation early.
+- [election-outlasts-stalled-holder.md](election-outlasts-stalled-holder.md): An election waited only one second for the holder of acknowledged writes.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
@@ -213,7 +216,6 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [field-deadlines-compressed-before-finalization.md](field-deadlines-compressed-before-finalization.md): A restart before finalization took a multiple of `max_memory`.
 - [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
-- [election-outlasts-stalled-holder.md](election-outlasts-stalled-holder.md): An election waited only one second for the holder of acknowledged writes.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
 - [flush-of-many-scripts.md](flush-of-many-scripts.md): SCRIPT FLUSH failed with many scripts.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
@@ -235,6 +237,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
 - [import-drops-producer-state.md](import-drops-producer-state.md): An import dropped the IDMP state of a stream.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
+- [ioredis-duplicate-shard-messages.md](ioredis-duplicate-shard-messages.md): ioredis got each sharded message twice.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
 - [keyless-script-on-replica.md](keyless-script-on-replica.md): Bug: a script without declared keys read stale keys on a replica.
@@ -288,10 +291,12 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [refilled-shard-keeps-old-code.md](refilled-shard-keeps-old-code.md): A refilled shard ran a deleted function.
 - [refusal-for-each-shard.md](refusal-for-each-shard.md): After a resharding, redis-py failed once for each shard.
 - [refused-client-hides-slow-fan-out.md](refused-client-hides-slow-fan-out.md): One client's refusal hid another's missed slot moves.
+- [refused-resubscription.md](refused-resubscription.md): Stock clients stayed unsubscribed after a long partition.
 - [rejecting-partition.md](rejecting-partition.md): A partition that rejects connections counted as an observation.
 - [reload-during-start.md](reload-during-start.md): Bug: SIGHUP ended a starting node.
 - [reload-of-foreign-client-certificate.md](reload-of-foreign-client-certificate.md): Bug: a reload accepted another host's certificate for clients.
 - [reload-prompts-for-passphrase.md](reload-prompts-for-passphrase.md): Bug: the reload of an encrypted key hung a node.
+- [removed-node-keeps-subscribers.md](removed-node-keeps-subscribers.md): A removed data node kept subscribers that got no messages.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
 - [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
@@ -301,6 +306,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
 - [reply-off-sends-queued.md](reply-off-sends-queued.md): CLIENT REPLY OFF sent QUEUED for a subscription command.
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
+- [reshard-of-full-cluster.md](reshard-of-full-cluster.md): A resharding at max_memory crashed every data node.
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
 - [restore-fails-at-script-limit.md](restore-fails-at-script-limit.md): An archive with over 100,000 scripts could not be restored.
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.

@@ -15,3 +15,6 @@ A request that arrives after the write has failed cannot be told from one that t
 **Cost.** On a connection that several callers share, one's failed write can make another's `PUBLISH` fail.
 
 **Correction.** A second model tester showed that a gateway's own refusal also dropped the messages of earlier unanswered requests. Each request now has its own flag (`message_before_failed_write_is_dropped.py`).
+
+**What remains.** A third model tester showed that a script behind another caller's `MOVED` write succeeds, and silently loses its message (`script_message_is_dropped_behind_moved_write.py`, an expected failure).
+Delivering the messages of a script that has written would break the promise above, since the node cannot tell whose write a message announces. Refusing every script there would give it the redirection of another slot. Neither was built.

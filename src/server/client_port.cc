@@ -140,11 +140,23 @@ bool ClientPort::redirects_subscriptions(const Session& session) {
          session.get_info().library_name.starts_with("Glide");
 }
 
+// ioredis subscribes on the new gateway, and keeps its subscriptions on each port that is listed.
+bool ClientPort::redirects_shard_channel(const Session& session, std::string_view channel) {
+  return !get_router().is_gateway(session.get_view()) &&
+         session.get_info().library_name.starts_with("ioredis") &&
+         !get_router().may_forward(get_key_slot(channel), session.get_view());
+}
+
 void ClientPort::end_redirected_subscriptions() {
   using enum SubscriptionKind;
   if (get_subscriptions().is_empty()) return;
   for (const auto& [id, session] : sessions_) {
-    if (!session->has_subscriptions() || !redirects_subscriptions(*session)) continue;
+    if (!session->has_subscriptions() || get_router().is_gateway(session->get_view())) continue;
+    // After a mere confirmation, ioredis would not subscribe again if it read an old topology.
+    for (const std::string_view channel : session->get_subscriptions(kShardChannel)) {
+      if (redirects_shard_channel(*session, channel)) session->close_after_replies();
+    }
+    if (!redirects_subscriptions(*session)) continue;
     for (const SubscriptionKind kind : {kShardChannel, kChannel, kPattern}) {
       while (!session->get_subscriptions(kind).empty())
         unsubscribe(*session, kind, *session->get_subscriptions(kind).begin());
@@ -249,10 +261,15 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
   commands_per_second_ = command_count / to_seconds(now - std::exchange(period_start_, now));
   get_hot_keys().advance_time(now);
   prepare_links();
-  if (std::exchange(has_dropped_message_, false) || !get_context().users.has_lease(now)) {
+  const bool has_user_lease = get_context().users.has_lease(now);
+  // A node that is cut off does not learn of the changes of its clients' cached keys.
+  if (std::exchange(had_user_lease_, has_user_lease) && !has_user_lease)
+    get_tracking().handle_discontinuity();
+  if (std::exchange(has_dropped_message_, false) || !has_user_lease) {
     close_subscribers();
     schedule_retry_of_blocked_commands();
   }
+  if (misses_messages()) close_subscribers();
   update_key_observer();
   if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
   free_idle_buffers(now);

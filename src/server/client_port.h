@@ -72,6 +72,11 @@ class ClientPort final : public PortExecutor {
   void unsubscribe_all(Session& session);
   // Returns whether `session` must subscribe on its site's present gateway instead.
   bool redirects_subscriptions(const Session& session);
+  bool redirects_shard_channel(const Session& session, std::string_view channel);
+  // Data nodes send their messages only to the nodes of the cluster map.
+  bool misses_messages() const {
+    return get_topology().is_initialized && !get_topology().is_member;
+  }
   // Without the lease on the users, it drops the message, and the subscribers are closed soon.
   void deliver_message(const Message& message);
 
@@ -120,6 +125,7 @@ class ClientPort final : public PortExecutor {
   std::unique_ptr<ShardCopy> copy_;
   bool has_had_copy_ = false;
   bool has_dropped_message_ = false;
+  bool had_user_lease_ = false;  // This is as of the last periodic work.
   PortListeners listeners_;
   std::array<std::uint16_t, control::kViewCount> view_ports_{};  // A closed port has the number 0.
   ViewUsage view_usage_;

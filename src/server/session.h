@@ -150,6 +150,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
            is_closing_ || has_input_ended_ || is_end_of_input_pending_;
   }
   void handle_user_change() override { refresh_input_limits(); }
+  // Stock clients renew their subscriptions only after a disconnection.
+  void handle_refused_subscription() override { close_after_replies(); }
   void handle_redirection(Slot slot) override;
   std::pair<std::uint64_t, std::uint64_t> get_unconsumed_input() const override;
 

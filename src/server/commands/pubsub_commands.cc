@@ -18,8 +18,15 @@ void check_patterns(Arguments patterns) {
 template <SubscriptionKind kKind>
 void execute_subscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
   if (kKind == kPattern) check_patterns(arguments.subspan(1));
-  if (session.get_port().redirects_subscriptions(session))
+  if (session.get_port().redirects_subscriptions(session) ||
+      (kKind == kShardChannel &&
+       session.get_port().redirects_shard_channel(session, arguments[1]))) {
     throw_error("{}", session.describe_redirection(get_key_slot(arguments[1])));
+  }
+  if (session.get_port().misses_messages()) {
+    session.close_after_replies();
+    throw_error("CLUSTERDOWN This node is not a member of the cluster, so it receives no messages");
+  }
   for (const std::string_view name : arguments.subspan(1)) {
     session.get_port().subscribe(session, kKind, name);
   }

@@ -113,6 +113,7 @@ bool ClientExecutor::require_current_users(const CommandSpec& spec, Arguments ar
     std::optional<Slot> slot;
     if (get_user() != nullptr) merge_key_slots(spec, arguments, slot);
     reject_request(&spec, describe_unconfirmed_users(slot));
+    if (spec.name == "subscribe" || spec.name == "psubscribe") handle_refused_subscription();
   }
   return decision == Decision::kProceed;
 }

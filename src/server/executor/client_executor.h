@@ -47,6 +47,9 @@ class ClientExecutor : public RequestRunner {
   virtual void abort() = 0;
 
  private:
+  // Follows the refusal of SUBSCRIBE or PSUBSCRIBE for unconfirmed users.
+  virtual void handle_refused_subscription() {}
+
   // These four return false if the request was not executed.
   bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
                         const store::KeyLocation* first_key, std::string_view request_bytes);
