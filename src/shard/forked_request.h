@@ -20,6 +20,7 @@ enum class ForkOutcome : std::uint8_t {
 struct SpaceUsage {
   std::uint64_t built_bytes = 0;  // This is 0 until the execution has finished.
   std::uint64_t logged_bytes = 0;
+  std::uint64_t uncompressed_bytes = 0;  // This is `logged_bytes` before compression.
 };
 
 // Of two decisions, the later one prevails.

@@ -45,7 +45,7 @@ void FragmentEncoder::Pipeline::encode_next_batch() {
   lock.unlock();
   if (has_failed) execution->fork.abandon_fragments();
   for (const store::Fragment& fragment : fragments) {
-    batch.records.push_back(encode_fragment_record(fragment));
+    batch.records.push_back({encode_fragment_record(fragment), fragment.effects.size()});
   }
   batch.is_last = fragments.size() < kFragmentsPerBatch;
   batch.is_ready = true;
@@ -57,9 +57,10 @@ std::optional<std::string> FragmentEncoder::take_record() {
     Batch& batch = pipeline_->batches[taken_count_ % kBatchCount];
     if (!batch.is_ready) break;
     if (!batch.records.empty()) {
-      std::string record = std::move(batch.records.front());
+      Record record = std::move(batch.records.front());
       batch.records.pop_front();
-      return record;
+      uncompressed_bytes_ += record.uncompressed_bytes;
+      return std::move(record.bytes);
     }
     has_reached_end_ |= batch.is_last;
     batch.is_ready = false;

@@ -20,6 +20,8 @@ class FragmentEncoder {
 
   // Returns the next record, or nothing if none is ready. Call it again after each task has ended.
   std::optional<std::string> take_record();
+  // Returns the size of the taken records' effects before their compression.
+  std::uint64_t get_uncompressed_bytes() const { return uncompressed_bytes_; }
   // Returns whether all records were taken. No task uses the fork any longer then.
   bool is_complete() const { return has_reached_end_ && taken_count_ == requested_count_; }
   // Returns whether the records ended early, at a fragment that no record can hold.
@@ -28,10 +30,15 @@ class FragmentEncoder {
  private:
   static constexpr std::size_t kBatchCount = 4;
 
+  struct Record {
+    std::string bytes;
+    std::size_t uncompressed_bytes = 0;
+  };
+
   struct Batch {
     // A task owns the other members while this is false.
     std::atomic<bool> is_ready = false;
-    std::deque<std::string> records;
+    std::deque<Record> records;
     bool is_last = false;
   };
 
@@ -52,6 +59,7 @@ class FragmentEncoder {
   std::shared_ptr<Pipeline> pipeline_ = std::make_shared<Pipeline>();
   std::size_t requested_count_ = 0;
   std::size_t taken_count_ = 0;
+  std::uint64_t uncompressed_bytes_ = 0;
   bool has_reached_end_ = false;
 };
 

@@ -96,6 +96,7 @@ bool GroupWriter::log_next_fragment() {
   uncommitted_fragments_.push_back({session.append(*record), record->size()});
   uncommitted_bytes_ += record->size();
   usage_.logged_bytes += record->size();
+  usage_.uncompressed_bytes = encoder_->get_uncompressed_bytes();
   context_.count_logged_bytes(record->size());
   return true;
 }

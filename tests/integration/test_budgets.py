@@ -54,9 +54,12 @@ def open_stalled_readers(address, key, connection_count):
     return readers
 
 
-def test_concurrent_stores_cannot_fill_the_log_disks(start_cluster):
+@pytest.mark.parametrize("site_delay_ms", [1, 25])
+def test_concurrent_stores_cannot_fill_the_log_disks(start_cluster, site_delay_ms):
     cluster = start_cluster(
-        shard_count=6, settings={"log_nodes.max_disk_size": "192MiB", "log.journal_size": "16MiB"}
+        shard_count=6,
+        site_delay_ms=site_delay_ms,
+        settings={"log_nodes.max_disk_size": "192MiB", "log.journal_size": "16MiB"},
     )
     primaries = connect_to_primaries(cluster, 6)
     generator = random.Random(1)

@@ -69,6 +69,16 @@ SpaceDecision get_decision(const RemoteReservation& reservation, std::uint64_t n
                                                          : SpaceDecision::kPending;
 }
 
+// The log can be trimmed only after a snapshot, which holds the result a second time. Compression
+// usually halves a result, so its memory is the first estimate of both. If the first fragments
+// compress less, the estimate rises at once: a write that is refused later has wasted log space.
+std::uint64_t estimate_disk_bytes(const shard::SpaceUsage& usage, std::uint64_t result_bytes) {
+  constexpr std::uint64_t kMinSampleBytes = kUnreservedLogBytes / 2;
+  if (usage.uncompressed_bytes < kMinSampleBytes) return result_bytes;
+  const std::uint64_t compressed_percent = 100 * usage.logged_bytes / usage.uncompressed_bytes;
+  return 2 * result_bytes * std::clamp<std::uint64_t>(compressed_percent, 50, 100) / 100;
+}
+
 }  // namespace
 
 RequestResources::ArgumentSizes::ArgumentSizes(const AtomicRequest& request) {
@@ -242,8 +252,8 @@ SpaceDecision RequestResources::reserve_space(const shard::SpaceUsage& usage) {
   if (refusal_ != SpaceDecision::kGranted) return refusal_;
   if (check_timeout()) return SpaceDecision::kTimedOut;
   const std::uint64_t result_bytes = std::max<std::uint64_t>(result_bytes_, usage.built_bytes);
-  const SpaceDecision decision = std::max(reserve_copy_memory(result_bytes),
-                                          reserve_log_space(usage.logged_bytes, result_bytes));
+  const SpaceDecision decision =
+      std::max(reserve_copy_memory(result_bytes), reserve_log_space(usage, result_bytes));
   if (decision > SpaceDecision::kPending) {
     record_refusal(decision);
   } else if (decision == SpaceDecision::kGranted && usage.built_bytes > built_bytes_) {
@@ -279,14 +289,12 @@ SpaceDecision RequestResources::reserve_copy_memory(std::uint64_t needed_bytes) 
   return get_decision(*copy_memory_, needed_bytes, SpaceDecision::kOutOfMemory);
 }
 
-// The log can be trimmed only after a snapshot, which holds the result a second time. Compression
-// usually halves a result, so its memory is the first estimate of both.
-SpaceDecision RequestResources::reserve_log_space(std::uint64_t logged_bytes,
+SpaceDecision RequestResources::reserve_log_space(const shard::SpaceUsage& usage,
                                                   std::uint64_t result_bytes) {
-  const std::uint64_t appended_bytes = logged_bytes;
+  std::uint64_t logged_bytes = usage.logged_bytes;
   if (record_bytes_ > kUnreservedLogBytes) logged_bytes += record_bytes_;
   const std::uint64_t estimated_bytes =
-      std::max(is_removal(flags_) ? 0 : result_bytes, 2 * logged_bytes);
+      std::max(is_removal(flags_) ? 0 : estimate_disk_bytes(usage, result_bytes), 2 * logged_bytes);
   if (logged_bytes == 0 || is_exempt(estimated_bytes, kUnreservedLogBytes) ||
       reach_injection_point("bug_skip_log_reservation")) {
     return SpaceDecision::kGranted;
@@ -298,7 +306,7 @@ SpaceDecision RequestResources::reserve_log_space(std::uint64_t logged_bytes,
   }
   if (!log_space_) log_space_ = port_.open_log_reservation();
   if (!log_space_) return SpaceDecision::kGranted;
-  log_space_->set_used_bytes(appended_bytes);
+  log_space_->set_used_bytes(usage.logged_bytes);
   // An extension is requested early, so that it is granted before the fragments need it.
   const std::uint64_t surplus_bytes = 4 * kUnreservedLogBytes + estimated_bytes / 32;
   if (estimated_bytes + surplus_bytes > log_space_->get_requested_bytes()) {

@@ -75,7 +75,8 @@ class RequestResources final : private WorkMonitor {
   bool try_reserve(std::uint64_t needed_bytes);
   bool preempt_other_uses(std::uint64_t needed_bytes);
   shard::SpaceDecision reserve_copy_memory(std::uint64_t needed_bytes);
-  shard::SpaceDecision reserve_log_space(std::uint64_t logged_bytes, std::uint64_t result_bytes);
+  shard::SpaceDecision reserve_log_space(const shard::SpaceUsage& usage,
+                                         std::uint64_t result_bytes);
   void record_refusal(shard::SpaceDecision refusal);
 
   PortExecutor& port_;  // Only the worker uses the port.
