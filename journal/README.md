@@ -167,6 +167,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [certificate-reload-race.md](certificate-reload-race.md): A certificate reload raced with a new TLS connection.
 - [changed-client-port.md](changed-client-port.md): A changed client port did not listen.
 - [cjson-buffer-leak.md](cjson-buffer-leak.md): An interrupted cjson call leaked its buffer.
+- [clients-of-stopped-gateway.md](clients-of-stopped-gateway.md): Two stock clients keep a stopped gateway (open).
 - [closed-connections-of-loading-copy.md](closed-connections-of-loading-copy.md): Bug: closed connections counted toward max_clients while a copy loaded.
 - [compressed-snapshot-format.md](compressed-snapshot-format.md): Snapshots of 0.3.0 with compressed values did not load.
 - [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
@@ -219,12 +220,12 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
 - [flush-of-many-scripts.md](flush-of-many-scripts.md): SCRIPT FLUSH failed with many scripts.
+- [force-request-expires-during-replay.md](force-request-expires-during-replay.md): A forced recovery expired while its copy replayed the log.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
-- [force-request-expires-during-replay.md](force-request-expires-during-replay.md): A forced recovery expired while its copy replayed the log.
-- [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
 - [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
+- [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
 - [fork-omits-watermark.md](fork-omits-watermark.md): A large command expired one of two keys on replicas.
 - [forwarding-between-releases.md](forwarding-between-releases.md): Bug: a gateway and a primary of different releases could not communicate.
@@ -267,6 +268,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
 - [overload-outruns-refusals.md](overload-outruns-refusals.md): Sustained overload outran the refusals and the snapshots.
 - [own-script-write-invalidated-late.md](own-script-write-invalidated-late.md): A connection's own script write was invalidated after its reply.
+- [partial-transaction-at-limit.md](partial-transaction-at-limit.md): A transaction with a script applied in part at a limit.
 - [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.
 - [patterns-omit-key-tables.md](patterns-omit-key-tables.md): `MEMORY PATTERNS` omitted the key tables.
 - [paused-feed-starves-copy.md](paused-feed-starves-copy.md): A copy stayed loading because each pause of its feed cost a round trip.
