@@ -163,13 +163,13 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
 - [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
-- [concurrent-stores-all-refused.md](concurrent-stores-all-refused.md): Concurrent large writes were all refused, although one would have fitted.
 - [certificate-reload-race.md](certificate-reload-race.md): A certificate reload raced with a new TLS connection.
 - [changed-client-port.md](changed-client-port.md): A changed client port did not listen.
 - [cjson-buffer-leak.md](cjson-buffer-leak.md): An interrupted cjson call leaked its buffer.
 - [clients-of-stopped-gateway.md](clients-of-stopped-gateway.md): Two stock clients keep a stopped gateway (open).
 - [closed-connections-of-loading-copy.md](closed-connections-of-loading-copy.md): Bug: closed connections counted toward max_clients while a copy loaded.
 - [compressed-snapshot-format.md](compressed-snapshot-format.md): Snapshots of 0.3.0 with compressed values did not load.
+- [concurrent-stores-all-refused.md](concurrent-stores-all-refused.md): Concurrent large writes were all refused, although one would have fitted.
 - [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
 - [connection-state-within-transaction.md](connection-state-within-transaction.md): Bug: a transaction's commands ignored its AUTH and SUBSCRIBE.
 - [copy-caught-up-with-empty-member.md](copy-caught-up-with-empty-member.md): A starting copy served an empty state.
@@ -205,6 +205,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
+- [example-ignores-earlier-seasons.md](example-ignores-earlier-seasons.md): The updated example undid a season's end of 0.3.0.
 - [example-player-names.md](example-player-names.md): A player name without a hash tag stopped the example's pending work.
 - [example-publishes-old-rating.md](example-publishes-old-rating.md): The example backend published an old rating.
 - [example-season-end.md](example-season-end.md): The example's season end restored old ratings and reversed ties.
@@ -214,6 +215,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [export-overwrites-file.md](export-overwrites-file.md): An export overwrote a file that appeared meanwhile.
 - [exported-library-refused.md](exported-library-refused.md): Valkey refused an export because of a library.
 - [failed-move-kept-member-out.md](failed-move-kept-member-out.md): A promise for a failed move kept a member out for good.
+- [failed-upload-keeps-partial-file.md](failed-upload-keeps-partial-file.md): A failed upload kept its partial file in a directory archive.
 - [failover-cancels-rebalancing.md](failover-cancels-rebalancing.md): `failover` cancelled a rebalancing.
 - [field-deadlines-compressed-before-finalization.md](field-deadlines-compressed-before-finalization.md): A restart before finalization took a multiple of `max_memory`.
 - [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.

@@ -385,6 +385,23 @@ class GameBackend:
             raise ValueError(f"season {ended_season} has not ended")
         self._publish_rating(player, time_unix_s)
 
+    def migrate_seasons(self, ended_seasons: list[int]) -> None:
+        """Records `ended_seasons`, which the example of 0.3.0 has ended. Repeat it if it fails.
+
+        Finish all pending work and stop all backends first. The receipts of a carry-over expire, so
+        each player gets the rating that the leaderboard has.
+        """
+        if not ended_seasons or self._cluster.exists(ENDED_SEASONS_KEY):
+            return
+        for season in ended_seasons:
+            if not self._cluster.exists(get_season_key(season, "ended")):
+                raise ValueError(f"season {season} has not ended")
+        for player, score in self._cluster.zscan_iter(LEADERBOARD_KEY, count=PAGE_ROW_COUNT):
+            rating = int(score) // TIME_RANGE
+            self._cluster.hset(get_player_key("inventory", player), "rating", rating)
+            self._cluster.set(get_player_key("seasons", player), len(ended_seasons))
+        self._cluster.rpush(ENDED_SEASONS_KEY, *ended_seasons)
+
     def _apply_ended_seasons(self, player: str) -> int:
         """Reduces the inventory's rating once for each ended season. Returns their count."""
         keys = [get_player_key(kind, player) for kind in ("inventory", "seasons", "rating_change")]

@@ -1,7 +1,10 @@
 #include "backup/directory_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <atomic>
+#include <tuple>
 
 #include "log/storage/posix_file_system.h"
 
@@ -25,12 +28,17 @@ class DirectoryStore final : public ObjectStore {
     const std::string temporary_name = path.filename().native() + std::string(kTemporaryExtension);
     KEELKV_ASSIGN_OR_RETURN(const auto file,
                             directory->open_file(temporary_name, {.create = true}));
+    // On a full disk, a partial file would keep the last free space.
+    absl::Cleanup delete_temporary_file = [&] {
+      std::ignore = delete_object(name + std::string(kTemporaryExtension));
+    };
     KEELKV_RETURN_IF_ERROR(file->truncate(0));
     KEELKV_RETURN_IF_ERROR(file->write(0, bytes));
     KEELKV_RETURN_IF_ERROR(file->sync());
     std::error_code error;
     std::filesystem::rename(path.parent_path() / temporary_name, path, error);
     if (error) return make_system_error(error.value(), "rename to " + path.native());
+    std::move(delete_temporary_file).Cancel();
     return directory->sync_directory();
   }
 
