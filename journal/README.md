@@ -218,6 +218,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [failed-upload-keeps-partial-file.md](failed-upload-keeps-partial-file.md): A failed upload kept its partial file in a directory archive.
 - [failover-cancels-rebalancing.md](failover-cancels-rebalancing.md): `failover` cancelled a rebalancing.
 - [field-deadlines-compressed-before-finalization.md](field-deadlines-compressed-before-finalization.md): A restart before finalization took a multiple of `max_memory`.
+- [finalization-ignores-second-backup.md](finalization-ignores-second-backup.md): Finalization locked out the backup of a second archive.
 - [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
@@ -240,6 +241,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
 - [import-drops-producer-state.md](import-drops-producer-state.md): An import dropped the IDMP state of a stream.
+- [import-reload-needs-first-address.md](import-reload-needs-first-address.md): A live import lost its copy while the node of `--address` was down.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [ioredis-duplicate-shard-messages.md](ioredis-duplicate-shard-messages.md): ioredis got each sharded message twice.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
@@ -304,6 +306,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [removed-node-keeps-subscribers.md](removed-node-keeps-subscribers.md): A removed data node kept subscribers that got no messages.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
 - [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
+- [removed-shard-released-before-upload.md](removed-shard-released-before-upload.md): The backup released a removed shard's log before its upload.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
 - [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
@@ -313,6 +316,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [reshard-of-full-cluster.md](reshard-of-full-cluster.md): A resharding at max_memory crashed every data node.
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
+- [restore-during-migration-load.md](restore-during-migration-load.md): A restore to a time during a migration's load lacked keys.
 - [restore-fails-at-script-limit.md](restore-fails-at-script-limit.md): An archive with over 100,000 scripts could not be restored.
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.
 - [restore-includes-later-writes.md](restore-includes-later-writes.md): A restore included later writes with exit status 0.
@@ -337,6 +341,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [slow-readers-refuse-large-request.md](slow-readers-refuse-large-request.md): Slow readers made another client's large write fail.
 - [snapshot-keeps-expanded-values.md](snapshot-keeps-expanded-values.md): A snapshot kept changed values expanded.
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
+- [source-certificates-with-host-names.md](source-certificates-with-host-names.md): A migration dialed numeric addresses that its certificates lacked.
 - [split-block-copies-reply.md](split-block-copies-reply.md): A gateway copied a block's large reply twice.
 - [staged-value-counts-twice.md](staged-value-counts-twice.md): A large write counted its value twice.
 - [stale-restart-proof.md](stale-restart-proof.md): A log node voted with an earlier directory.

@@ -40,11 +40,9 @@ void limit_version1_times(Catalog& catalog, UnixMilliseconds now) {
   }
 }
 
-// A removed shard's log may never have two voting members again, so the wait for it is limited.
-bool is_log_needed(const ShardArchive& shard, UnixMilliseconds now) {
+bool is_log_needed(const ShardArchive& shard) {
   if (shard.spans.empty()) return false;
-  return !shard.removal_time || (shard.spans.back().complete_until < *shard.removal_time - 1 &&
-                                 1ms * (now - *shard.removal_time) < log::kTrimHoldDuration);
+  return !shard.removal_time || shard.spans.back().complete_until < *shard.removal_time - 1;
 }
 
 std::set<io::PeerAddress> list_mapped_log_nodes(const control::ClusterMap& map) {
@@ -318,9 +316,16 @@ std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog
   if (!is_archive_writable_) return std::nullopt;
   log::HoldTrimming hold{.reader_id = id_};
   for (const auto& [id, shard] : catalog.shards) {
-    hold.archived_lsns[id] = is_log_needed(shard, catalog.complete_until)
-                                 ? shard.spans.back().end.lsn
-                                 : log::HoldTrimming::kWholeLog;
+    // A removed shard's log may never have two voting members again, so that wait is limited.
+    const std::optional<UnixMilliseconds> readable_time =
+        shard_archivers_.contains(id) ? shard_archivers_.at(id).get_last_readable_time()
+                                      : std::nullopt;
+    const bool has_timed_out =
+        shard.removal_time && readable_time &&
+        1ms * (catalog.complete_until - std::max(*shard.removal_time, *readable_time)) >=
+            log::kTrimHoldDuration;
+    hold.archived_lsns[id] = is_log_needed(shard) && !has_timed_out ? shard.spans.back().end.lsn
+                                                                    : log::HoldTrimming::kWholeLog;
   }
   return hold;
 }
@@ -389,7 +394,9 @@ Status Archiver::archive_shards(const ClusterExtents& cluster) {
         return Status();
       }));
   for (const auto& [id, status] : results) {
-    if (status || catalog_.shards.at(id).removal_time) continue;
+    const ShardArchive& shard = catalog_.shards.at(id);
+    const bool is_pending = is_log_needed(shard) && shard_archivers_.at(id).is_log_readable();
+    if (status || (shard.removal_time && !is_pending)) continue;
     return make_error(status.error().code, "shard {}: {}", id, status.error().message);
   }
   return {};

@@ -9,6 +9,7 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "base/parallel.h"
+#include "commands/incomplete_slot.h"
 #include "commands/scripting/stored_code.h"
 #include "transfer/cluster_importer.h"
 
@@ -198,9 +199,23 @@ class Restore {
     return {};
   }
 
+  Status check_complete_slots(RebuiltShard& shard, const SlotSet& slots) const {
+    return shard.read_database([&](store::Transaction& transaction) -> Status {
+      for (Slot slot = 0; slot < kSlotCount; ++slot) {
+        if (!slots[slot] || !commands::is_slot_incomplete(transaction, slot)) continue;
+        return make_error(ErrorCode::kInvalidArgument,
+                          "slot {} lacked keys at {}, because a migration was loading it; choose a "
+                          "--time before or after that load",
+                          slot, format_timestamp(summary_.time));
+      }
+      return {};
+    });
+  }
+
   // Writes those of `offered_slots` that no other shard has written.
   Status write_slots(ShardId id, RebuiltShard& shard, const SlotSet& offered_slots) {
     const SlotSet slots = claim_slots(offered_slots);
+    KEELKV_RETURN_IF_ERROR(check_complete_slots(shard, slots));
     KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
     std::uint64_t key_count = 0;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {

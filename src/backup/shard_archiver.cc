@@ -26,6 +26,8 @@ void ShardArchiver::collect_background_results() {
 Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime deadline,
                                 ShardArchive& state) {
   const std::optional<ArchivedSnapshot> snapshot = std::exchange(copied_snapshot_, std::nullopt);
+  if (!last_readable_time_) last_readable_time_ = cluster.start_time;
+  is_log_readable_ = false;
   if (state.spans.empty()) return {};
   if (snapshot) add_snapshot(*snapshot, cluster.end_time, state);
 
@@ -45,6 +47,8 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
                       "the log lacks archived lsn {}; after a forced recovery, start a new archive",
                       archived_lsn);
   }
+  is_log_readable_ = extents.find_acknowledged_bound().has_value();
+  if (is_log_readable_) last_readable_time_ = cluster.start_time;
   if (extents.is_trimmed(archived_lsn + 1)) skip_trimmed_entries(extents, state);
   LogSpan& span = state.spans.back();
   KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, span));

@@ -33,6 +33,11 @@ class ShardArchiver {
   bool has_background_work() const;
   void wait_for_background_work() const;
 
+  // Returns whether two sites offered the log in the last round.
+  bool is_log_readable() const { return is_log_readable_; }
+  // Returns the time of the last such round, or else that of the first round.
+  std::optional<UnixMilliseconds> get_last_readable_time() const { return last_readable_time_; }
+
  private:
   void add_snapshot(ArchivedSnapshot snapshot, UnixMilliseconds now, ShardArchive& state) const;
   void skip_trimmed_entries(const LogExtents& extents, ShardArchive& state) const;
@@ -49,6 +54,8 @@ class ShardArchiver {
   std::optional<ArchivedSnapshot> copied_snapshot_;  // It is not in the catalog yet.
   BackgroundTask<Lsn> pruning_;
   Lsn deleted_lsn_ = 0;  // It follows ShardArchive::pruned_lsn.
+  bool is_log_readable_ = false;
+  std::optional<UnixMilliseconds> last_readable_time_;
 };
 
 }  // namespace keelkv::backup

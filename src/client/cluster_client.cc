@@ -150,6 +150,13 @@ Status ClusterClient::refresh_topology() {
   return status;
 }
 
+void ClusterClient::add_known_seeds(ClusterOptions& options) const {
+  for (const io::Endpoint& endpoint : known_addresss_) {
+    if (std::ranges::count(options.seed_endpoints, endpoint) == 0)
+      options.seed_endpoints.push_back(endpoint);
+  }
+}
+
 std::vector<Slot> ClusterClient::list_first_slots() const {
   std::set<io::Endpoint> seen;
   std::vector<Slot> slots;

@@ -64,6 +64,8 @@ class ClusterClient {
   // Returns the primary of each slot.
   const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
   const std::vector<io::Endpoint>& get_known_addresss() const { return known_addresss_; }
+  // Lets a later client connect, even if the seeds of `options` are down by then.
+  void add_known_seeds(ClusterOptions& options) const;
   // Returns the lowest slot of each primary.
   std::vector<Slot> list_first_slots() const;
 

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "commands/command_error.h"
+#include "commands/incomplete_slot.h"
 #include "commands/interruption.h"
 #include "store/migrating_slots.h"
 #include "store/transaction.h"
@@ -48,15 +49,18 @@ class ScopedExpansionMeter final : public store::ExpansionMeter {
 bool reads_incomplete_slot(const CommandSpec& spec, const CommandContext& context) {
   const KeyIndexes indexes = get_key_indexes(spec, context.arguments);
   if (indexes.empty() || context.transaction.is_fork()) return false;
-  const store::Key entry = context.transaction.open_token(
-      get_key_slot(context.arguments[indexes.front()]), store::kMigrationEntryName);
+  return is_slot_incomplete(context.transaction, get_key_slot(context.arguments[indexes.front()]));
+}
+
+}  // namespace
+
+bool is_slot_incomplete(store::Transaction& transaction, Slot slot) {
+  const store::Key entry = transaction.open_token(slot, store::kMigrationEntryName);
   if (entry.get_string().size() <= store::kMigrationOriginOffset) return false;
   ByteReader origin(entry.get_string().substr(store::kMigrationOriginOffset));
   origin.read_varint();
   return origin.read_varint() == 0;
 }
-
-}  // namespace
 
 void execute_command(const CommandSpec& spec, CommandContext& context) {
   resp::ReplyWriter& reply = context.reply;

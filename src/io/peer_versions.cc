@@ -14,7 +14,7 @@ void PeerVersions::record_handshake(const PeerHello& hello, MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
   if (hello.newest_version < kNewestProtocolVersion) {
     outdated_handshake_times_[hello.source_node] = now;
-  } else {
+  } else if (hello.source_node != "backup") {  // The backups of all archives have this name.
     outdated_handshake_times_.erase(hello.source_node);
   }
 }

@@ -25,7 +25,8 @@ class PeerVersions {
 
   void record_handshake(const PeerHello& hello, MonotonicTime now);
   // Returns the peers whose latest handshake lacked the newest version and is under a minute old.
-  // The backup process connects anew for each round, which is at least every 30 s.
+  // For backups, any such handshake counts. Each connects anew for each round, which is at least
+  // every 30 s.
   std::set<std::string> list_outdated_peers(MonotonicTime now);
 
  private:

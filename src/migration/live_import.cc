@@ -184,6 +184,8 @@ class LiveImport {
         std::max<std::size_t>(kTotalLoadThreadCount / shards_.size(), 1);
     for (const SourceShard& shard : shards_) {
       if (std::ranges::count(followers_, shard, &ShardFollower::get_shard) > 0) continue;
+      source_.add_known_seeds(options_.source);
+      target_.add_known_seeds(options_.target);
       followers_.emplace_back(options_, owner_id_, shard, thread_count, counters_);
     }
   }
@@ -209,7 +211,7 @@ class LiveImport {
                counters_.write_count.load(), lag);
   }
 
-  const Options& options_;
+  Options options_;
   const std::uint64_t owner_id_ = generate_id();
   client::ClusterClient source_;
   client::ClusterClient target_;

@@ -54,7 +54,7 @@ class ShardFollower {
   Status mark_for_reload();
   void print_event(std::string_view text) const;
 
-  const Options& options_;
+  Options options_;
   const std::uint64_t owner_id_;
   const SourceShard shard_;
   const std::size_t load_thread_count_;

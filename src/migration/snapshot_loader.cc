@@ -50,7 +50,8 @@ Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, S
   for (std::size_t index = 0; index < thread_count; ++index) {
     // Without connect(), an importer skips no key as expired. Only the source may decide that.
     auto target = make_fenced_target(options.target, writer, stop_token, deletions[index]);
-    KEELKV_RETURN_IF_ERROR(target->refresh_topology());
+    KEELKV_RETURN_IF_ERROR(
+        target->retry_while_unavailable([&] { return target->refresh_topology(); }));
     importers.emplace_back(std::move(target));
   }
   transfer::ParallelReadOptions read_options = make_read_options(options, thread_count);

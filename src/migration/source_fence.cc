@@ -69,11 +69,11 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       visited[nodes[index]] = infos[index] ? Status() : std::unexpected(infos[index].error());
       if (!infos[index]) continue;
-      if (const auto alias = find_plaintext_endpoint(nodes[index], infos[index]->text)) {
-        // A primary lists numeric addresses, which the certificate may lack.
-        const std::string host = resolve_unique_host(alias->host);
-        aliases.insert({*alias, {host, alias->port}, {host, nodes[index].port}});
-      }
+      // A primary lists numeric addresses, which the certificate may lack.
+      const std::string host = resolve_unique_host(nodes[index].host);
+      aliases.insert({host, nodes[index].port});
+      if (const auto alias = find_plaintext_endpoint(nodes[index], infos[index]->text))
+        aliases.insert({*alias, {host, alias->port}});
       for (const io::Endpoint& replica : list_connected_replicas(infos[index]->text)) {
         connected.insert(replica);
       }
@@ -93,7 +93,7 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
     });
   }
   for (const auto& [node, status] : visited) {
-    if (std::ranges::count(primaries_, node) > 0) continue;
+    if (std::ranges::count(primaries_, node) > 0 || (!status && aliases.contains(node))) continue;
     if (status) {
       replicas_.push_back(node);
     } else if (connected.contains(node) && !may_skip_replicas) {

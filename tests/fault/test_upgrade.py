@@ -194,12 +194,21 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(
         backup.wait_until_archived(archive)
         assert get_refusal().endswith("before finalizing: backup")
     backup.run_backup_once(cluster, archive)
+    # The old backup could belong to another archive. It counts for a minute, or until every log
+    # node has restarted.
+    restart_node(cluster, "log-a1", KEELKV)
+    wait_until(lambda: get_refusal().endswith("finalizing: backup"), "the old backup still counts")
+    for name in ("log-b1", "log-c1"):
+        restart_node(cluster, name, KEELKV)
     if release == "0.2.0":
         with cluster.connect_to_primary() as primary:
             key = cluster.find_key_in_shard(0)
             requests = [("MIGRATION", "SWAP", key, "", "state"), ("MIGRATION", "BEGIN", key, 1)]
             assert all("finalize" in str(reply) for reply in primary.execute_pipeline(requests))
-    cluster.run_cluster("finalize-upgrade")
+    wait_until(
+        lambda: cluster.run_cluster("finalize-upgrade", check=False).returncode == 0,
+        "the upgrade is finalized",
+    )
 
     # The log nodes remember the version without any data node of this release.
     cluster.reboot_nodes(*NODE_NAMES)

@@ -3,6 +3,7 @@
 import socket
 import subprocess
 import threading
+import time
 
 import pytest
 
@@ -169,3 +170,21 @@ def test_write_pause_ends_without_its_client(cluster):
     assert [str(reply).split()[0] for reply in replies] == ["ERR", "CHANGED"]
     with cluster.create_client() as client:
         assert client.execute("SET", "{p}a", "client", "GET") is None
+
+
+@pytest.mark.soak
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="PAUSE has a limit")
+def test_distant_import_replaces_a_key_that_a_client_keeps_writing(cluster, input_path):
+    """The import fails only after 60 s, so this is not part of `make test`."""
+
+    class WritingProxy(RecordingProxy):
+        def forward_request(self, primary, data):
+            if b"RESTORE" in data:
+                time.sleep(0.6)
+                execute_all(cluster, NEW_WRITES[0])
+            primary.sendall(data)
+
+    with WritingProxy(cluster.wait_for_primary()["address"]) as proxy:
+        subprocess.run(
+            [KEELKV, "import", input_path, "--address", proxy.seed_addresses[0]], check=True
+        )

@@ -7,17 +7,11 @@ The control uses 127.0.0.1 in both places.
 """
 
 from regression.dependencies.tls_files import create_tls_options
-from regression.migration.sources import Import, Scenario
+from regression.migration.sources import TLS_SETTINGS, Import, Scenario
 from regression.scenario import IS_CONTROL, run_keelkv, run_main
 
 HOST, SUBJECT_NAME = ("127.0.0.1", "IP:127.0.0.1") if IS_CONTROL else ("localhost", "DNS:localhost")
 TLS_PORTS = (6100, 6101, 6102)
-TLS_SETTINGS = (
-    "tls-cert-file ../node.crt",
-    "tls-key-file ../node.key",
-    "tls-ca-cert-file ../ca.crt",
-    "tls-auth-clients no",
-)
 
 
 def main():

@@ -23,6 +23,13 @@ from regression.scenario import (
 )
 
 VALKEY = EXECUTABLE.parent / "tools/bin/valkey-server"
+# create_tls_options() writes these files.
+TLS_SETTINGS = (
+    "tls-cert-file ../node.crt",
+    "tls-key-file ../node.key",
+    "tls-ca-cert-file ../ca.crt",
+    "tls-auth-clients no",
+)
 VALKEY_CLI = EXECUTABLE.parent / "tools/bin/valkey-cli"
 REDIS_8 = EXECUTABLE.parent / "redis/bin/redis-server"
 LIBRARY = (

@@ -15,6 +15,7 @@ struct MemoryBucket {
   // threads.
   std::uint64_t failure_percent = 0;
   std::uint64_t failure_seed = 0;
+  bool refuses_new_objects = false;
 };
 
 class MemoryStore final : public ObjectStore {
@@ -24,6 +25,8 @@ class MemoryStore final : public ObjectStore {
   // Half of the failed writes take effect, as when only the reply is lost.
   Status put_object(const std::string& name, std::string_view bytes) override {
     const std::lock_guard lock(bucket_.mutex);
+    if (bucket_.refuses_new_objects && !bucket_.objects.contains(name))
+      return make_error(ErrorCode::kNoSpace, "no space for {}", name);
     const Status status = inject_failure(name);
     if (status || hash_name(name) / 100 % 2 == 0) bucket_.objects[name] = bytes;
     return status;

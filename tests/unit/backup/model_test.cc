@@ -336,6 +336,33 @@ TEST_F(BackupModelTest, ReportedTimesStayRestorableWithoutClusterIds) {
   run_seeds(/*reports_cluster_id=*/false);
 }
 
+TEST(ArchiverTest, RemovedShardIsHeldWhileItsUploadsFail) {
+  ModelRandom random(1);
+  ModelCluster cluster(random, /*has_wrong_timestamps=*/false);
+  MemoryBucket bucket;
+  Archive archive(std::make_unique<MemoryStore>(bucket));
+  Archiver archiver(archive, cluster, {ModelCluster::list_addresses(), 0s, 0s});
+  const auto run_round = [&] {
+    cluster.advance_time(10'000);
+    cluster.replicate_logs();
+    return archiver.run_round();
+  };
+  cluster.add_shard();
+  ASSERT_TRUE(run_round());
+  for (int step = 0; step < 20; ++step) {
+    cluster.advance_time(1000);
+    cluster.move_slots();
+    cluster.write_key();
+  }
+  bucket.refuses_new_objects = true;
+  cluster.remove_shard();
+  for (int round = 0; round < 10; ++round) EXPECT_FALSE(run_round());
+  cluster.take_snapshot();
+  bucket.refuses_new_objects = false;
+  ASSERT_TRUE(run_round());
+  EXPECT_EQ(list_restorable_ranges(archiver.get_catalog()).size(), 1U);
+}
+
 TEST(LogExtentsTest, LatestEpochIsAdoptedRatherThanLongestLog) {
   LogExtents extents{{{{"0", "a"}, {.commit_lsn = 3, .last_lsn = 9, .last_epoch = 1}}}};
   extents.adopt_latest_log();

@@ -1,0 +1,13 @@
+# A live import lost its copy while the node of `--address` was down
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A reload deleted the slots, failed to connect five times, and ended the import, although the cluster served.
+
+**Cause.** New clients knew only the addresses of the command line.
+
+**Fix.** Loaders and followers get the addresses that the running clients have learned, and a loader waits while the cluster is unavailable.
+
+**Tests.** `migration/import_reload_needs_its_first_address`.
+
+**Cost.** None.
