@@ -340,8 +340,8 @@ def test_gateway_and_primary_of_different_releases_work_together(start_cluster, 
         cluster.terminate_node(name)
         cluster.start_nodes(name)
         cluster.wait_until_healthy()
-    if cluster.wait_for_primary()["node"] != primary_name:
-        cluster.run_cluster("failover", "--shard", 0, "--to", primary_name)
+    # This also makes it the preferred node, if a restart has already made it the primary.
+    cluster.run_cluster("failover", "--shard", 0, "--to", primary_name)
     wait_until(lambda: cluster.wait_for_primary()["node"] == primary_name, "the handover ends")
     direct, value = cluster.connect_to_primary(), "x" * (5 * MIB)
     for site in "ac":
