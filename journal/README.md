@@ -228,8 +228,10 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
-- [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
 - [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
+- [image-before-first-shard-time.md](image-before-first-shard-time.md): A corrected wall clock hid the revert of a newly started log node.
+- [timeouts-in-log-rules.md](timeouts-in-log-rules.md): The rules of the log that depend on time.
+- [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
 - [fork-omits-watermark.md](fork-omits-watermark.md): A large command expired one of two keys on replicas.
 - [forwarding-between-releases.md](forwarding-between-releases.md): Bug: a gateway and a primary of different releases could not communicate.

@@ -18,7 +18,7 @@ The leader sends the shard's time with each `Watch` to the members that it has v
 reports it. One that is over 1 s behind another member has missed time, and counts like one that has restarted.
 
 Comparing wall clocks was rejected. NTP corrects a resumed machine within seconds, and one wrong wall clock, which is a tolerated fault, would block elections.
-Only a member that has received no time since its start and follows no leader reports its wall clock, so an image from its first seconds is not covered.
+Only a member that has received no time since its start and follows no leader reports its wall clock, [unless that has been corrected forward](image-before-first-shard-time.md).
 
 A member ignores the time in a `Watch` that may have waited for its paused process. A first version did not, took the pause for missed time, and so deposed
 the primary in about one of seven runs of `test_only_remaining_log_node_extends_no_lifetime`.

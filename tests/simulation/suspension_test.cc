@@ -221,6 +221,24 @@ TEST_P(Suspension, RestartedMemberShowsMissedTimeWithItsWallClock) {
   restart_holder_later();
 }
 
+// The image is taken after the first Lead of log-b1, and before the leader has sent it the time.
+TEST_P(Suspension, CorrectedWallClockHidesNoMissedTimeOfRestartedMember) {
+  start_with_bug("bug_report_corrected_wall_clock");
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteB).start();
+  run_for(300ms);
+  get_log_node(kSiteB).resume_image_after(kMissedTime + 1s);
+  run_for(1s);
+  get_data_node(kSiteA).kill();
+  commit_without_site_a();
+  end_isolation();
+  run_for(1s);
+  Clock& clock = get_log_node(kSiteB).get_clock();
+  clock.shift_unix_time(get_log_node(kSiteA).get_clock().get_unix_time() - clock.get_unix_time());
+  get_data_node(kSiteA).start(*application_);
+  restart_holder_later();
+}
+
 TEST_P(Suspension, PausedProcessHasMissedNoTime) {
   start_with_bug("bug_take_time_from_delayed_watch", {}, {.mean_write_interval = 20ms});
   get_log_node(kSiteB).pause_for(3s);

@@ -22,7 +22,9 @@ constexpr Duration kMaxLeaderWatchInterval = 2s;
 HostedLog::HostedLog(ServiceContext& context, ShardId shard_id)
     : context_(context),
       shard_id_(shard_id),
-      acceptor_(shard_id, context.options.node_name, context.lease_grantor, context.storage) {}
+      acceptor_(shard_id, context.options.node_name, context.lease_grantor, context.storage),
+      initial_wall_offset_ms_(context.environment.get_unix_time() -
+                              context.environment.get_time().time_since_epoch() / 1ms) {}
 
 ReadRequest HostedLog::make_catch_up_request() const {
   const Lsn matched_lsn = acceptor_.get_matched_lsn();
@@ -393,6 +395,11 @@ LogStatus HostedLog::make_status() {
              (!status.lease.is_unexpired() &&
               !reach_injection_point("bug_report_no_time_after_first_leader"))) {
     status.shard_time = context_.environment.get_unix_time();
+    // The wall clock of a machine that has resumed from an image may have been corrected.
+    if (!reach_injection_point("bug_report_corrected_wall_clock")) {
+      status.shard_time =
+          std::min(status.shard_time, initial_wall_offset_ms_ + now.time_since_epoch() / 1ms);
+    }
   }
   for (const Watcher& watcher : watchers_) {
     status.watcher_epoch = std::max(status.watcher_epoch, watcher.leader_epoch);

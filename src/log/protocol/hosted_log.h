@@ -124,6 +124,8 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   std::vector<Watcher> watchers_;
   // This is the last Watch::shard_time minus the elapsed-time clock at its arrival.
   std::optional<std::int64_t> shard_time_offset_ms_;
+  // This is the wall clock minus the elapsed-time clock at construction.
+  const std::int64_t initial_wall_offset_ms_;
   std::optional<CatchUpRead> last_catch_up_read_;
   Lsn fed_commit_lsn_ = 0;
   bool is_status_due_ = false;

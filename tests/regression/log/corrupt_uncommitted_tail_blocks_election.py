@@ -6,23 +6,35 @@
 3. Start every node. Expected: the 10 keys read back within 40 s, from the two intact members.
 """
 
-import time
-
-from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
+from regression.scenario import IS_CONTROL, Connection, SetupError, poll_until, run_main, wait_until
 from regression.log.log_faults import LogCluster, overwrite_marker
 
 
 MARKER = b"never-acknowledged-value"
 
 
+def append_uncommitted_write(cluster):
+    """Leaves log-b1 and log-c1 paused, unless the primary has lost its lease before the SET."""
+
+    def has_marker():
+        paths = cluster.get_log_directory("log-a1").iterdir()
+        return any(MARKER in path.read_bytes() for path in paths)
+
+    cluster.wait_until_healthy()
+    connection = Connection(cluster.get_primary()["address"])
+    cluster.run_local("pause", "log-b1", "log-c1")
+    connection.send("SET", "unacknowledged", MARKER)
+    if poll_until(has_marker, 10):
+        return True
+    cluster.run_local("resume", "log-b1", "log-c1")
+    return False
+
+
 def main():
     with LogCluster() as cluster:
         keys = cluster.write_keys("key", 10)
         cluster.wait_until_replicated()
-        connection = Connection(cluster.get_primary()["address"])
-        cluster.run_local("pause", "log-b1", "log-c1")
-        connection.send("SET", "unacknowledged", MARKER)
-        time.sleep(0.1)
+        wait_until(lambda: append_uncommitted_write(cluster), 90, "a write that only log-a1 has")
         cluster.run_local("kill", "log-b1", "log-c1")
         cluster.run_local("down")
         directory = cluster.get_log_directory("log-a1")

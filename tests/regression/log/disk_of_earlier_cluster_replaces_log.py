@@ -17,11 +17,11 @@ def main():
     with LogCluster() as cluster:
         for _ in range(3):
             cluster.restart_data_nodes()
-        cluster.call("SET", "version", "earlier cluster")
+        cluster.write_key("version", "earlier cluster")
         cluster.wait_until_replicated()
         image = MachineImage(cluster, "log-a1")
         cluster.create_again()
-        cluster.call("SET", "version", "new cluster")
+        cluster.write_key("version", "new cluster")
         keys = cluster.write_keys("new", 100)
         cluster.wait_until_replicated()
         cluster.run_local("kill", "--reboot", "log-a1")

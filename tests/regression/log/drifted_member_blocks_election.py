@@ -6,15 +6,17 @@
 """
 
 import time
+from pathlib import Path
 
 from regression.documented.cluster_helpers import Clocks
-from regression.log.log_faults import LogCluster
-from regression.scenario import IS_CONTROL, poll_until, run_main
+from regression.log.log_faults import LogCluster, prefer_memory_file_system
+from regression.scenario import IS_CONTROL, SetupError, poll_until, run_main
 
 DRIFT_NS_PER_STEP = 0 if IS_CONTROL else -9_000_000
 
 
-def main():
+def check_drifted_member():
+    """Returns the result, or None if a stall has cut data-c1 off from log-c1."""
     with Clocks() as clocks, LogCluster() as cluster:
         time.sleep(3)  # The primary sends its time once a second.
         cluster.run_local("isolate", "c")
@@ -28,7 +30,18 @@ def main():
         cluster.seeds = cluster.seeds[1:]
         if poll_until(lambda: cluster.call("SET", "key", "value", deadline_s=1) == "OK", 8):
             return True, "the shard takes writes"
+        output = (Path(cluster.directory) / "output" / "data-c1.log").read_text()
+        if 'log connection to node "log-c1" closed' in output:
+            return None
         return False, f"expected a write to succeed with two sites, got {cluster.get_problems()}"
+
+
+def main():
+    prefer_memory_file_system()
+    for _ in range(3):
+        if result := check_drifted_member():
+            return result
+    raise SetupError("data-c1 has lost its connection to log-c1 in every attempt")
 
 
 run_main(main)

@@ -9,7 +9,6 @@
 """
 
 import shutil
-import time
 from pathlib import Path
 
 from regression.scenario import IS_CONTROL, ErrorReply, SetupError, run_main
@@ -33,7 +32,7 @@ def main():
         proof_paths = [cluster.find_proof_path("log-b1")]
         try:
             cluster.run_local("kill", "log-c1")
-            time.sleep(2)
+            cluster.wait_until_excluded("log-c1")
             cluster.run_local("kill", "log-b1")
             shutil.copytree(directory, directory.with_name("moved"))
             path.write_text("\n".join(lines))

@@ -14,9 +14,8 @@ from regression.log.log_faults import (
     LOG_NODES,
     LogCluster,
     overwrite_marker,
-    write_random_values,
 )
-from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
+from regression.scenario import IS_CONTROL, SetupError, run_main
 
 MARKER = b"CORRUPTION-MARKER"
 
@@ -25,7 +24,7 @@ def main():
     with LogCluster() as cluster:
         keys = cluster.write_keys("marker", 1, MARKER) + cluster.write_keys("key", 100)
         # This moves the marker from the journal into a segment.
-        write_random_values(Connection(cluster.get_primary()["address"]), range(100, 400))
+        cluster.write_large_values(range(100, 400))
         cluster.wait_until_replicated()
         cluster.run_local("kill", *LOG_NODES)
         if not overwrite_marker(cluster.get_log_directory("log-a1"), "segment-0-*", MARKER):

@@ -6,8 +6,8 @@
 4. Expected: the 100 keys read back, and log-a1 quarantines the rest of its log.
 """
 
-from regression.log.log_faults import LogCluster, overwrite_marker, write_random_values
-from regression.scenario import IS_CONTROL, Connection, SetupError, poll_until, run_main
+from regression.log.log_faults import LogCluster, overwrite_marker
+from regression.scenario import IS_CONTROL, SetupError, poll_until, run_main
 
 MARKER = b"CORRUPTION-MARKER"
 
@@ -17,7 +17,7 @@ def main():
         keys = cluster.write_keys("early", 100)
         cluster.write_keys("marker", 1, MARKER)
         # This moves the marker from the journal into a segment.
-        write_random_values(Connection(cluster.get_primary()["address"]), range(300))
+        cluster.write_large_values(range(300))
         cluster.wait_until_replicated()
         cluster.run_local("kill", "a", "b", "c")
         directory = cluster.get_log_directory("log-a1")

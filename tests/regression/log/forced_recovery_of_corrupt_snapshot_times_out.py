@@ -6,8 +6,8 @@
 4. Expected: shard 0 gets a primary, or the command's error names the corruption.
 """
 
-from regression.log.log_faults import LogCluster, flip_byte, write_random_values
-from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
+from regression.log.log_faults import LogCluster, flip_byte
+from regression.scenario import IS_CONTROL, run_main, wait_until
 
 
 def main():
@@ -26,8 +26,7 @@ def main():
             force_recovery(2)
             return (cluster.get_status()["cluster"] or {}).get("controller")
 
-        primary = wait_until(cluster.get_primary, 30, "a primary")
-        write_random_values(Connection(primary["address"]), range(300))
+        cluster.write_large_values(range(300))
         wait_until(trim_log, 30, "a trimmed log")
         cluster.run_local("kill", "a", "b", "c")
         cluster.run_local("wipe", "log-b1", "log-c1")

@@ -20,9 +20,7 @@ def main():
         members = reshard_without_member(cluster, 3)
         cluster.write_keys("key", 60, "new")
         lose_two_members(cluster, members)
-        connections = [
-            Connection(shard["primary"]["address"]) for shard in cluster.get_status()["shards"]
-        ]
+        connections = [Connection(cluster.get_primary(index)["address"]) for index in range(3)]
         conflicts = {}
         for key in keys:
             replies = [

@@ -8,7 +8,7 @@
 
 import time
 
-from regression.scenario import IS_CONTROL, Connection, SetupError, run_main, wait_until
+from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 from regression.log.log_faults import LogCluster
 
 
@@ -16,8 +16,7 @@ def main():
     with LogCluster(1, "--set", "log.lease_duration=1s") as cluster:
         cluster.write_keys("old", 10)
         cluster.wait_until_replicated()
-        if cluster.get_primary()["node"] != "data-a1":
-            raise SetupError("data-a1 is not the primary")
+        cluster.move_primary("data-a1")
         connection = Connection(cluster.get_primary()["address"])
         cluster.run_local("isolate", "a")
         for index in range(0 if IS_CONTROL else 2000):

@@ -19,13 +19,13 @@ def authenticate_user(cluster):
 def main():
     with LogCluster() as cluster:
         keys = cluster.write_keys("key", 10)
-        if cluster.call("ACL", "SETUSER", "former", "on", ">secret", "~*", "+@all") != "OK":
-            raise SetupError("ACL SETUSER failed")
+        cluster.change_users("SETUSER", "former", "on", ">secret", "~*", "+@all")
         time.sleep(1)
         if not IS_CONTROL:
             cluster.run_local("kill", "log-c1")
             time.sleep(1)
-        if cluster.call("ACL", "DELUSER", "former") != 1 or "OK" in authenticate_user(cluster):
+        cluster.change_users("DELUSER", "former")
+        if "OK" in authenticate_user(cluster):
             raise SetupError("ACL DELUSER failed")
         time.sleep(1)
         cluster.run_local("wipe", "log-a1", "log-b1")

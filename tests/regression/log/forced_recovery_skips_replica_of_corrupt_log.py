@@ -6,8 +6,8 @@
 4. Expected: every key reads back, because three replicas have it.
 """
 
-from regression.log.log_faults import LOG_NODES, LogCluster, overwrite_marker, write_random_values
-from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
+from regression.log.log_faults import LOG_NODES, LogCluster, overwrite_marker
+from regression.scenario import IS_CONTROL, SetupError, run_main
 
 MARKER = b"CORRUPTION-MARKER"
 
@@ -16,7 +16,7 @@ def main():
     with LogCluster() as cluster:
         keys = cluster.write_keys("marker", 1, MARKER) + cluster.write_keys("key", 100)
         # This moves the marker from the journal into a segment.
-        write_random_values(Connection(cluster.get_primary()["address"]), range(100, 400))
+        cluster.write_large_values(range(100, 400))
         cluster.wait_until_replicated()
         cluster.run_local("kill", *LOG_NODES)
         directory = cluster.get_log_directory("log-a1")

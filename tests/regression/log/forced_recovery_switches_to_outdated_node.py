@@ -7,7 +7,7 @@
 
 import time
 
-from regression.scenario import IS_CONTROL, Router, run_keelkv, run_main
+from regression.scenario import IS_CONTROL, run_keelkv, run_main
 from regression.log.log_faults import LOG_NODES, LogCluster
 
 
@@ -15,7 +15,7 @@ def main():
     with LogCluster(2) as cluster:
         address = cluster.seeds[0]
         cluster.run_local("kill", "log-c1")
-        assert Router([address], 20).call("ACL", "SETUSER", "game", "on", ">secret") == "OK"
+        cluster.change_users("SETUSER", "game", "on", ">secret")
         keys = cluster.write_keys("new", 40)
         time.sleep(1)
         data_nodes = [] if IS_CONTROL else ["data-b1", "data-c1"]

@@ -31,7 +31,10 @@ def recover_inside_group():
         if not IS_CONTROL:
             connection.send("SUNIONSTORE", "{set}target", "{set}source0", "{set}source1")
             wait_until(
-                lambda: min(replica["applied_lsn"] for replica in cluster.get_shard()["replicas"])
+                lambda: min(
+                    (replica["applied_lsn"] for replica in cluster.get_shard()["replicas"]),
+                    default=0,
+                )
                 > lsn + 3,
                 30,
                 "fragments",

@@ -16,7 +16,15 @@ import random
 import signal
 import time
 
-from regression.scenario import IS_CONTROL, Connection, SetupError, poll_until, run_main, wait_until
+from regression.scenario import (
+    IS_CONTROL,
+    Connection,
+    ErrorReply,
+    SetupError,
+    poll_until,
+    run_main,
+    wait_until,
+)
 from regression.log.log_faults import LogCluster, prefer_memory_file_system, write_random_values
 
 
@@ -31,8 +39,10 @@ def get_new_snapshot_bytes(directory, old_names):
     )
 
 
-def pause_uploader(cluster, connection, directory):
-    """Repeats with an earlier pause if the bytes in flight have completed the upload."""
+def pause_uploader(cluster, directory):
+    """Repeats with an earlier pause if the bytes in flight have completed the upload, or if a
+    stall has moved the primary or left the node of `directory` out of the upload.
+    """
     process_ids = {node["name"]: node["pid"] for node in cluster.get_nodes(role="data")}
     for stored_bytes in range(135_000_000, 90_000_000, -5_000_000):
         wait_until(
@@ -41,14 +51,15 @@ def pause_uploader(cluster, connection, directory):
             30,
             "the end of the previous snapshot",
         )
-        write_random_values(connection, [0])
+        cluster.write_large_values([0])
         old_names, old_lsn = set(os.listdir(directory)), cluster.get_shard()["snapshot_lsn"]
-        uploader = json.loads(connection.call("KEELKV", "SNAPSHOT", 0))["node"]
-        if uploader == cluster.get_primary()["node"]:
-            raise SetupError("the primary takes the snapshot")
-        wait_until(
-            lambda: get_new_snapshot_bytes(directory, old_names) >= stored_bytes, 30, "the upload"
-        )
+        reply = cluster.call("KEELKV", "SNAPSHOT", 0)
+        uploader = None if isinstance(reply, ErrorReply) else json.loads(reply)["node"]
+        if uploader in (None, cluster.get_primary()["node"]) or not poll_until(
+            lambda: get_new_snapshot_bytes(directory, old_names) >= stored_bytes, 30
+        ):
+            cluster.wait_until_healthy()
+            continue
         if IS_CONTROL:
             cluster.run_cluster("snapshot")
         os.kill(process_ids[uploader], signal.SIGSTOP)
@@ -67,13 +78,12 @@ def main():
         "snapshots.max_write_size_per_second=80MiB",
     )
     with LogCluster(1, *(f"--set={setting}" for setting in settings)) as cluster:
-        connection = Connection(cluster.get_primary()["address"], 30)
-        for first_index in range(0, KEY_COUNT, BATCH_SIZE):
-            write_random_values(connection, range(first_index, first_index + BATCH_SIZE))
+        cluster.write_large_values(range(KEY_COUNT))
         cluster.run_cluster("snapshot")
         cluster.wait_until_healthy()
         directory = cluster.get_log_directory("log-a1")
-        pause_uploader(cluster, connection, directory)
+        pause_uploader(cluster, directory)
+        connection = Connection(cluster.get_primary()["address"], 30)
         replies, start_time, refusal_times = collections.Counter(), time.monotonic(), set()
         while (elapsed_s := time.monotonic() - start_time) < 70:
             batch = write_random_values(connection, random.sample(range(KEY_COUNT), BATCH_SIZE))
@@ -81,9 +91,7 @@ def main():
             if "OOM" in batch:
                 refusal_times.add(int(elapsed_s))
             elif set(batch) != {"OK"}:
-                connection = Connection(
-                    wait_until(cluster.get_primary, 10, "a primary")["address"], 30
-                )
+                connection = Connection(cluster.get_primary()["address"], 30)
             time.sleep(max(0, start_time + replies.total() / WRITES_PER_SECOND - time.monotonic()))
         print(
             cluster.get_problems(),

@@ -10,8 +10,8 @@
 import time
 from pathlib import Path
 
-from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main, wait_until
-from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage, write_random_values
+from regression.scenario import IS_CONTROL, ErrorReply, run_main, wait_until
+from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage
 
 
 def main():
@@ -32,7 +32,7 @@ def main():
                 20,
                 "a full disk",
             )
-            write_random_values(Connection(cluster.get_primary()["address"]), range(300))
+            cluster.write_large_values(range(300))
             time.sleep(2)
         image = MachineImage(cluster, "log-b1")
         keys = cluster.write_keys("new", 100)

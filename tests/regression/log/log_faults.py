@@ -1,5 +1,6 @@
 """Faults of log nodes, and checks of acknowledged writes."""
 
+import contextlib
 import json
 import random
 import re
@@ -10,6 +11,8 @@ from pathlib import Path
 
 from harness.paths import find_memory_directory
 from regression.scenario import (
+    NO_REPLY,
+    Connection,
     ErrorReply,
     HealthyCluster,
     Router,
@@ -21,6 +24,16 @@ from regression.scenario import (
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 LOG_NODES = ("log-a1", "log-b1", "log-c1")
+MAX_ATTEMPT_COUNT = 5
+
+
+def call_with_retries(router, *arguments, deadline_s=20):
+    """Resends the idempotent command `arguments` if a stall has left its outcome unknown."""
+    for _ in range(MAX_ATTEMPT_COUNT):
+        reply = router.call(*arguments, deadline_s=deadline_s)
+        if not isinstance(reply, ErrorReply) or not reply.startswith(("UNCERTAIN", NO_REPLY)):
+            break
+    return reply
 
 
 class LogCluster(HealthyCluster):
@@ -46,31 +59,92 @@ class LogCluster(HealthyCluster):
         shards = self.get_status()["shards"]
         return shards[shard_index] if shard_index < len(shards) else {}
 
+    def get_primary(self, shard_index=0):
+        """Waits for an election that a stall has caused."""
+        return wait_until(lambda: self.get_shard(shard_index).get("primary"), 60, "a primary")
+
+    def move_primary(self, name):
+        def request_failover():
+            if self.get_primary()["node"] == name:
+                return True
+            self.run_cluster("failover", "--shard", 0, "--to", name, check=False)
+            return False
+
+        wait_until(request_failover, 90, f"a primary on {name}")
+
     def get_member_names(self, shard_index=0):
         return [member["node"] for member in self.get_shard(shard_index).get("log_members", [])]
+
+    def wait_until_excluded(self, name):
+        def is_excluded():
+            status = self.get_status()
+            return all(
+                any(
+                    member["node"] == name and member["is_excluded"]
+                    for member in log["log_members"]
+                )
+                for log in [status["cluster"] or {"log_members": []}, *status["shards"]]
+            )
+
+        wait_until(is_excluded, 60, f"the exclusion of {name}")
 
     def get_problems(self):
         return [problem["message"] for problem in self.get_status()["problems"]]
 
     def run_cluster(self, verb, *arguments, **options):
-        return run_keelkv("cluster", verb, "--address", ",".join(self.seeds), *arguments, **options)
+        """Repeats a checked command that a stalled controller or log node has interrupted."""
+        command = ("cluster", verb, "--address", ",".join(self.seeds), *arguments)
+        deadline = time.monotonic() + 60
+        while True:
+            try:
+                return run_keelkv(*command, **options)
+            except SetupError as error:
+                is_transient = re.search("UNCERTAIN|needs a reachable", str(error))
+                if not is_transient or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.1)
 
     def call(self, *arguments, deadline_s=20):
         return Router(self.seeds).call(*arguments, deadline_s=deadline_s)
+
+    def change_users(self, *arguments):
+        """Repeats the ACL subcommand `arguments` until it succeeds."""
+        wait_until(
+            lambda: not isinstance(self.call("ACL", *arguments), ErrorReply),
+            60,
+            f"ACL {arguments[0]}",
+        )
+
+    def write_key(self, key, value, router=None):
+        if (reply := call_with_retries(router or Router(self.seeds), "SET", key, value)) != "OK":
+            raise SetupError(f"SET {key} returned {reply!r}")
 
     def write_keys(self, prefix, key_count, value="value"):
         """Returns the keys, once each SET has been acknowledged."""
         router, keys = Router(self.seeds), [f"{prefix}:{index}" for index in range(key_count)]
         for key in keys:
-            if (reply := router.call("SET", key, value)) != "OK":
-                raise SetupError(f"SET {key} returned {reply!r}")
+            self.write_key(key, value, router)
         return keys
+
+    def write_large_values(self, indexes):
+        """Repeats write_random_values() until each SET has been acknowledged."""
+        pending_indexes = list(indexes)
+
+        def write_pending_values():
+            with contextlib.closing(Connection(self.get_primary()["address"], 30)) as connection:
+                while batch := pending_indexes[:20]:
+                    if set(write_random_values(connection, batch)) != {"OK"}:
+                        return False
+                    del pending_indexes[: len(batch)]
+            return True
+
+        wait_until(write_pending_values, 120, "the acknowledgement of the large values")
 
     def count_missing_keys(self, keys, deadline_s=20):
         """Returns how many `keys` read as nil, or the error of the first read that fails."""
         router, missing_count = Router(self.seeds), 0
         for key in keys:
-            reply = router.call("GET", key, deadline_s=deadline_s)
+            reply = call_with_retries(router, "GET", key, deadline_s=deadline_s)
             if isinstance(reply, ErrorReply):
                 return reply
             missing_count += reply is None
@@ -126,7 +200,7 @@ class LogCluster(HealthyCluster):
         self.run_local("start", *DATA_NODES)
         self.write_keys("restart", 1)
 
-    def force_recovery(self, timeout_s=60):
+    def force_recovery(self, timeout_s=60, attempt_count=2):
         """Runs the documented command once `status` asks for it. Returns the finished process, or
         None.
         """
@@ -145,6 +219,9 @@ class LogCluster(HealthyCluster):
             "force-recover", "--accept-data-loss", "--timeout", timeout_s, check=False
         )
         print(f"force-recover exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+        # `status` asks for no recovery while the nodes disagree on which members are reachable.
+        if "No selected shard" in result.stdout and attempt_count > 1:
+            return self.force_recovery(timeout_s, attempt_count - 1) or result
         return result
 
     def export_quarantined_keys(self, name):

@@ -82,7 +82,7 @@ def run_log_node(cluster, bind_host, command_prefix=()):
 def wait_for_member(cluster):
     """Returns once log-b1 has stored a new write."""
     cluster.wait_until_healthy()
-    cluster.call("SET", "marker", "value")
+    cluster.write_key("marker", "value")
     cluster.wait_until_replicated()
     cluster.wait_until_healthy()
 
@@ -143,7 +143,8 @@ def check_resumed_member(advances_clock, resumes_site=False):
                 os.kill(pid, signal.SIGCONT)
         cluster.run_local("heal")
         cluster.run_local("start", *data_nodes[1:])
-        missing_count = cluster.count_missing_keys(keys, deadline_s=8)
+        # A slow election must not hide the known loss behind the return of site a.
+        missing_count = cluster.count_missing_keys(keys, deadline_s=60 if advances_clock else 8)
         if isinstance(missing_count, ErrorReply):
             print(cluster.get_problems())
             cluster.run_local("start", "a")

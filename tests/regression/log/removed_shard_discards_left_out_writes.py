@@ -9,7 +9,7 @@ is gone.
 
 import time
 
-from regression.scenario import IS_CONTROL, SetupError, run_main
+from regression.scenario import IS_CONTROL, SetupError, poll_until, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster
 
 
@@ -29,6 +29,7 @@ def main():
             cluster.run_cluster("reshard", "--shards", 1)
         cluster.run_local("start", "log-a1")
         time.sleep(8)
+        poll_until(lambda: set(keys) <= cluster.export_quarantined_keys("log-a1"), 30)
         exported_count = len(set(keys) & cluster.export_quarantined_keys("log-a1"))
         return exported_count == 40, f"expected 40 keys in the export, got {exported_count}"
 

@@ -32,7 +32,7 @@ def main():
         cluster.run_local("kill", "log-c1")
         for _ in range(0 if IS_CONTROL else 8):
             cluster.restart_data_nodes()
-        cluster.call("SET", "version", "discarded")
+        cluster.write_key("version", "discarded")
         cluster.write_keys("discarded", 300)
         cluster.wait_until_replicated()
         cluster.run_local("kill", *DATA_NODES, "log-a1")
@@ -40,8 +40,7 @@ def main():
         cluster.run_local("start", "log-b1", "log-c1", *DATA_NODES)
         if (result := cluster.force_recovery()) is None or result.returncode:
             raise SetupError("the forced recovery failed")
-        if cluster.call("SET", "version", "new") != "OK":
-            raise SetupError("SET failed")
+        cluster.write_key("version", "new")
         wait_until(lambda: len(cluster.get_addresses()) == 3, 10, "two replicas")
         connections = [Connection(address) for address in cluster.get_addresses()[1:]]
         for connection in connections:

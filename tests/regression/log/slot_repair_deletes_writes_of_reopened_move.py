@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from regression.log.log_faults import DATA_NODES, LOG_NODES, LogCluster
-from regression.scenario import IS_CONTROL, Router, SetupError, run_main, wait_until
+from regression.scenario import IS_CONTROL, ErrorReply, Router, SetupError, run_main, wait_until
 
 
 def has_started_move(cluster):
@@ -22,7 +22,11 @@ def has_started_move(cluster):
 
 def main():
     with LogCluster(3, "--log-nodes", 2) as cluster:
-        cluster.run_cluster("reshard", "--shards", 4, "--timeout", 0.1, check=False)
+        wait_until(
+            lambda: not isinstance(cluster.call("KEELKV", "RESHARD", 4), ErrorReply),
+            60,
+            "the start of the resharding",
+        )
         # The first move into a new shard takes at least 0.5 s.
         wait_until(lambda: has_started_move(cluster), 20, "the first move")
         time.sleep(0.05)

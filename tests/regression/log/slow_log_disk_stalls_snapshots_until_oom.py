@@ -11,7 +11,7 @@ import random
 import time
 
 from regression.log.disk_shim import start_with_disk_fault
-from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
+from regression.scenario import IS_CONTROL, Connection, run_main
 from regression.log.log_faults import LogCluster, prefer_memory_file_system, write_random_values
 
 
@@ -25,13 +25,12 @@ def main():
     with LogCluster(
         1, "--set", "log_nodes.max_disk_size=1GiB", "--set", "log.journal_size=64MiB"
     ) as cluster:
-        connection = Connection(cluster.get_primary()["address"], 30)
-        for first_index in range(0, KEY_COUNT, BATCH_SIZE):
-            write_random_values(connection, range(first_index, first_index + BATCH_SIZE))
+        cluster.write_large_values(range(KEY_COUNT))
         cluster.run_cluster("snapshot")
         cluster.run_local("kill", "log-c1")
         start_with_disk_fault(cluster, "log-c1", WRITE_BYTES_PER_SECOND=1e12 if IS_CONTROL else 6e6)
         cluster.wait_until_healthy()
+        connection = Connection(cluster.get_primary()["address"], 30)
         replies, start_time, refusal_times = collections.Counter(), time.monotonic(), set()
         while (elapsed_s := time.monotonic() - start_time) < 80 and len(refusal_times) < 10:
             batch = write_random_values(connection, random.sample(range(KEY_COUNT), BATCH_SIZE))
@@ -39,9 +38,7 @@ def main():
             if "OOM" in batch:
                 refusal_times.add(int(elapsed_s))
             elif set(batch) != {"OK"}:
-                connection = Connection(
-                    wait_until(cluster.get_primary, 10, "a primary")["address"], 30
-                )
+                connection = Connection(cluster.get_primary()["address"], 30)
             time.sleep(max(0, start_time + replies.total() / WRITES_PER_SECOND - time.monotonic()))
         print(cluster.get_problems())
         cluster.print_output("data-b1", "log-a1", line_count=6)

@@ -3,8 +3,8 @@
 import re
 from pathlib import Path
 
-from regression.log.log_faults import LogCluster, write_random_values
-from regression.scenario import Connection, wait_until
+from regression.log.log_faults import LogCluster
+from regression.scenario import wait_until
 
 FIRST_FORCED_EPOCH = 1 << 47
 
@@ -16,7 +16,7 @@ class SlowRefillCluster(LogCluster):
     def write_snapshot(self):
         """Returns 100 keys of a snapshot of 8 MB."""
         keys = self.write_keys("old", 100)
-        write_random_values(Connection(self.get_primary()["address"]), range(160))
+        self.write_large_values(range(160))
         self.run_cluster("snapshot")
         self.wait_until_replicated()
         return keys

@@ -21,7 +21,7 @@ KEY_COUNT = 100
 
 def overwrite_keys(cluster, round_count):
     for _ in range(round_count):
-        connection = Connection(wait_until(cluster.get_primary, 10, "a primary")["address"], 30)
+        connection = Connection(cluster.get_primary()["address"], 30)
         for first_index in range(0, KEY_COUNT, 20):
             write_random_values(connection, range(first_index, first_index + 20))
         connection.close()

@@ -16,7 +16,7 @@ from regression.scenario import IS_CONTROL, ErrorReply, run_main
 
 def main():
     with Clocks() as clocks, LogCluster() as cluster:
-        cluster.run_cluster("failover", "--shard", 0, "--to", "data-c1")
+        cluster.move_primary("data-c1")
         cluster.write_keys("old", 10)
         cluster.wait_until_replicated()
         # Their restart leaves no connection on which the relay could only delay the writes.
