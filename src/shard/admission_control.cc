@@ -92,6 +92,7 @@ Admission AdmissionControl::wait_for_lock(ReplyGate& gate) {
   reach_injection_point("shard_lock_awaited");
   forks_.add_lock_waiter();
   gate.time_wait_.record_completed_attempt();
+  if (context_.role == Role::kPrimary) gate.time_wait_.forget_effective_time();
   if (context_.primary_node.empty()) return wait_for_admission(gate, unavailable_since_);
   context_.tracker->wait_for_state_change(gate.admission_waiter_);
   return Admission::kWait;

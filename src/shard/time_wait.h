@@ -42,11 +42,10 @@ class TimeWait {
 
   Action record_failed_attempt(store::WaitReason reason, const log::ShardTime& time,
                                MonotonicTime now, bool is_primary, Duration primary_timeout);
-  // The next attempt may be much later, and must not combine later writes with this one's time.
-  void record_completed_attempt() {
-    attempt_count_ = 0;
-    effective_time_ms_.reset();
-  }
+  void record_completed_attempt() { attempt_count_ = 0; }
+  // A primary calls this between requests and at a lock, so that it combines no later write with an
+  // earlier time. On a replica, the log orders the writes and the expiry.
+  void forget_effective_time() { effective_time_ms_.reset(); }
 
  private:
   bool has_fresh_sample(const log::ShardTime& time) const {

@@ -173,6 +173,11 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   }
   has_checked_moves_ &= is_waiting();
   is_awaiting_lease_ = false;
+  if (shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
+      time_wait.has_arrival_time() && !is_waiting() &&
+      get_port_executor().get_role() == shard::Role::kPrimary) [[unlikely]] {
+    time_wait.forget_effective_time();
+  }
   state_.enter_state(kExecuting);
   const std::size_t reply_begin = get_reply().get_position();
   set_last_request_time(now);
