@@ -8,6 +8,9 @@
 
 **Fix.** It fails for such a slot, and asks for another time.
 
-**Tests.** `migration/restore_during_migration_load_lacks_keys`.
+**A wrong first version** checked each shard just before writing it. An independent model reviewer showed that a refused repair had then replaced the keys of earlier shards.
+If a shard shows a migration, all shards are now checked first.
 
-**Cost.** Those times cannot be restored, although `backup status` lists them: only a replay shows the mark.
+**Tests.** `migration/restore_during_migration_load_lacks_keys` and `migration/refused_repair_overwrites_other_shards`.
+
+**Cost.** Those times cannot be restored, although `backup status` lists them: only a replay shows the mark. Other times during a migration rebuild each shard twice.

@@ -11,14 +11,14 @@ The count follows from the recovery's epoch, which contains the time, so a secon
 The controller learns of a recovery from the system log's epoch. Before, only the memory of the node that had forced it knew, and a crash of that node also left the slots marked as verified.
 
 **The same mistake elsewhere.** The map forgot a removed shard's lineage once its own nodes had deleted the log, and then deleted that log unseen on a node that the recovery had lost.
-A map that was ever recovered now keeps its lineages, and has a log without one quarantined.
+A map that was ever recovered now keeps its lineages, and has a log without one quarantined. So is a log with more forced recoveries than its lineage.
 
 | Rejected without building it | Reason |
 |---|---|
 | A node that is added quarantines its logs of reused IDs | After a second recovery, such a log can be the real one. A late request could also hit a member. |
 | New logs start in a random epoch | The members of two logs would still meet under one ID, and compare their memberships. |
 
-**Tests.** `log/reused_shard_id_deletes_lost_log`, and the `RecoveredMap` tests in `planner_test.cc`.
+**Tests.** `log/reused_shard_id_deletes_lost_log`, `LostCommit.DeletionQuarantinesLogOfUnknownForcedRecovery`, and the `RecoveredMap` tests in `planner_test.cc`.
 
 **Cost.** Large shard IDs. After a recovery during an upgrade, a shard can be added only after finalization, because release 0.3 would delete the logs in the range.
 A removed log node that is added to a recovered cluster can quarantine a log that nobody needs.

@@ -11,6 +11,7 @@
 #include "base/parallel.h"
 #include "commands/incomplete_slot.h"
 #include "commands/scripting/stored_code.h"
+#include "store/migrating_slots.h"
 #include "transfer/cluster_importer.h"
 
 namespace keelkv::backup {
@@ -86,6 +87,13 @@ UnixMilliseconds find_certain_time(Archive& archive, const Catalog& catalog,
   return time;
 }
 
+bool is_migrating(RebuiltShard& shard) {
+  const std::vector<SlotRange> ranges = make_slot_ranges(shard.get_served_slots());
+  return !ranges.empty() && shard.read_database([&](store::Transaction& transaction) {
+    return transaction.open_token(ranges.front().first, store::kMigrationEntryName).exists();
+  });
+}
+
 // Each shard is cut by its own timestamps, so a slot that was moving can appear to have two owners
 // or none. The first pass restores the served slots, and the later passes look for the others.
 class Restore {
@@ -145,11 +153,31 @@ class Restore {
     return restored_slots_.all();
   }
 
+  // A migration marks every slot, and may have been loading any shard. So if this one is marked,
+  // all are checked before it is written.
+  Result<RebuiltShard> rebuild_checked_shard(const ReplayPlan& plan) {
+    const KeyFilter filter = make_key_filter();
+    {
+      Result<RebuiltShard> shard = RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, filter);
+      if (!shard || options_.only_prepares_slots || plans_.size() == 1 || !filter.slots.all() ||
+          !is_migrating(*shard))
+        return shard;
+    }
+    std::call_once(migration_check_flag_, [this] {
+      RestoreOptions options = options_;
+      options.time = summary_.time;
+      options.allows_existing_keys = options.allows_later_writes = options.only_prepares_slots =
+          true;
+      options.prepare_slot = nullptr;
+      migration_check_ = Restore(archive_, options).run();
+    });
+    if (!migration_check_) return std::unexpected(migration_check_.error());
+    return RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, filter);
+  }
+
   Status restore_served_slots(const ReplayPlan& plan) {
     if (options_.selector && has_claimed_all_slots()) return {};
-    KEELKV_ASSIGN_OR_RETURN(
-        RebuiltShard shard,
-        RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, make_key_filter()));
+    KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard, rebuild_checked_shard(plan));
     {
       const std::lock_guard lock(mutex_);
       for (const auto& departure : shard.get_departures())
@@ -341,6 +369,9 @@ class Restore {
   Archive& archive_;
   const RestoreOptions& options_;
   std::vector<ReplayPlan> plans_;
+
+  std::once_flag migration_check_flag_;
+  Result<RestoreSummary> migration_check_;
 
   std::mutex mutex_;
   RestoreSummary summary_;

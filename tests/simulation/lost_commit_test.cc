@@ -131,6 +131,26 @@ TEST_P(LostCommit, DeletionOfRemovedLogQuarantinesLostRecords) {
   cluster_->get_network().restore_path(get_leader_name(), "log-a1");
 }
 
+TEST_P(LostCommit, DeletionQuarantinesLogOfUnknownForcedRecovery) {
+  start_with_bug("bug_delete_conflicting_log");
+  const std::string lineage = get_session(kSiteA).encode_lineage();
+  application_->allow_data_loss();
+  for (const std::size_t index : {kSiteA, kSiteB}) get_log_node(index).wipe_disk();
+  for (const std::size_t index : {kSiteA, kSiteB}) get_log_node(index).start();
+  restart_data_nodes();
+  get_session(kSiteA).force_recover({});
+  require(commits_within(10s), "the shard recovers");
+  const log::Position commit = get_session(kSiteA).get_commit_position();
+  run_for(2s);
+  cluster_->get_network().cut_path(get_leader_name(), "log-c1");
+  const std::size_t follower = get_session(kSiteA).is_leader() ? kSiteB : kSiteA;
+  get_data_node(follower).get_log_client().delete_log(kShardId, get_log_node(kSiteC).get_address(),
+                                                      lineage, [](const Status&) {});
+  run_for(2s);
+  require(get_log_node(kSiteC).has_quarantined(kShardId, commit), "log-c1 keeps the records");
+  cluster_->get_network().restore_path(get_leader_name(), "log-c1");
+}
+
 TEST_P(LostCommit, DeletionThatCrossesAnElectionQuarantinesNothing) {
   start_with_bug("bug_delete_by_outdated_history");
   const auto request = decode<log::DeleteLog>(get_session(kSiteA).encode_lineage());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/client/election.h"
+
 namespace keelkv::log {
 namespace {
 
@@ -88,9 +90,16 @@ void AdministrationTask::continue_creation() {
 
 void AdministrationTask::continue_deletion() {
   if (targets_.front().status->exists) {
-    const bool is_covered = deletion_.covers_epoch(targets_.front().status->state.followed_epoch);
-    context_.send(targets_.front().connection.get_id(), shard_id_,
-                  is_covered ? deletion_ : DeleteLog{});
+    const Epoch followed_epoch = targets_.front().status->state.followed_epoch;
+    DeleteLog request = deletion_.covers_epoch(followed_epoch) ? deletion_ : DeleteLog{};
+    // The log belongs to a forced recovery that the lineage lacks. This history contradicts each of
+    // its commits, so the node quarantines it.
+    if (!deletion_.history.starts.empty() &&
+        get_recovery_count(followed_epoch) >
+            get_recovery_count(deletion_.history.starts.back().epoch)) {
+      request.history.starts = {{followed_epoch + 1, 1}};
+    }
+    context_.send(targets_.front().connection.get_id(), shard_id_, request);
   } else {
     result_ = Status{};
   }
