@@ -195,7 +195,6 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
-- [test-primary-handed-back.md](test-primary-handed-back.md): The controller moved the primary that a test had chosen.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
 - [drifted-member.md](drifted-member.md): A member whose clock had drifted blocked an election.
@@ -228,10 +227,8 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
-- [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
-- [image-before-first-shard-time.md](image-before-first-shard-time.md): A corrected wall clock hid the revert of a newly started log node.
-- [timeouts-in-log-rules.md](timeouts-in-log-rules.md): The rules of the log that depend on time.
 - [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
+- [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
 - [fork-omits-watermark.md](fork-omits-watermark.md): A large command expired one of two keys on replicas.
 - [forwarding-between-releases.md](forwarding-between-releases.md): Bug: a gateway and a primary of different releases could not communicate.
@@ -242,6 +239,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [glide-subscriber-on-former-gateway.md](glide-subscriber-on-former-gateway.md): GLIDE's subscriptions paused after a gateway's restart.
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
+- [image-before-first-shard-time.md](image-before-first-shard-time.md): A corrected wall clock hid the revert of a newly started log node.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
 - [import-drops-producer-state.md](import-drops-producer-state.md): An import dropped the IDMP state of a stream.
 - [import-reload-needs-first-address.md](import-reload-needs-first-address.md): A live import lost its copy while the node of `--address` was down.
@@ -259,6 +257,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [late-memory-pressure.md](late-memory-pressure.md): Expansions waited for a measurement to raise the memory pressure.
 - [late-request-of-killed-import.md](late-request-of-killed-import.md): A late request of a killed import overwrote newer writes.
 - [late-token-of-killed-repair.md](late-token-of-killed-repair.md): A killed repair's late request changed a token.
+- [later-pop-overtakes-blocked-client.md](later-pop-overtakes-blocked-client.md): A later pop can overtake a blocked client (open).
 - [leader-waits-for-unverified-refill.md](leader-waits-for-unverified-refill.md): A leader without a quorum prevented a forced recovery.
 - [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
 - [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.
@@ -355,7 +354,9 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [superseded-cluster-command.md](superseded-cluster-command.md): A superseded command waited without end.
 - [suspended-hypervisor.md](suspended-hypervisor.md): Guests of one hypervisor confirmed a stale read.
 - [suspended-observer.md](suspended-observer.md): A suspended primary continued with a reverted member.
+- [test-primary-handed-back.md](test-primary-handed-back.md): The controller moved the primary that a test had chosen.
 - [thread-limit.md](thread-limit.md): A limit on tasks aborted nodes.
+- [timeouts-in-log-rules.md](timeouts-in-log-rules.md): The rules of the log that depend on time.
 - [tls-buffers-of-idle-connections.md](tls-buffers-of-idle-connections.md): Bug: idle TLS connections kept their largest buffers.
 - [tls-close-notify-ignored.md](tls-close-notify-ignored.md): Bug: a node ignored TLS close_notify.
 - [tls-encrypts-whole-replies.md](tls-encrypts-whole-replies.md): Bug: a large TLS reply was encrypted at once.
