@@ -3,12 +3,21 @@ crashes.
 
 1. Each site has two data nodes. redis-py and ioredis increment 20 counters each through site b's
    addresses.
-2. The node of site b's gateway is killed. The control leaves that out.
+2. The node of site b's gateway is killed between the commit of an INCR and its reply. To fix that
+   order, it is paused first. The control leaves both out.
 3. No counter may exceed the number of its INCR calls, failed ones included.
 """
 
 from regression.clients.client_helpers import get_site_addresses
-from regression.scenario import IS_CONTROL, Cluster, SetupError, run_main
+from regression.scenario import (
+    IS_CONTROL,
+    Cluster,
+    ErrorReply,
+    Router,
+    SetupError,
+    run_main,
+    wait_until,
+)
 from regression.clients.stock_clients import CounterClient
 
 KNOWN_ISSUE = "stock client applies increment twice"
@@ -27,15 +36,37 @@ def count_repeated_increments(client):
     )
 
 
+def pause_gateway_before_reply(cluster, router, client):
+    """Leaves data-b1 paused and returns True, if `client` then lacks the reply of an increment."""
+    cluster.run_local("pause", "data-b1")
+    stored_values = [router.call("GET", counter["key"]) for counter in client.counters]
+    # The event loop reads its sockets between two reports.
+    client.wait_for_reports(3)
+    if any(
+        not isinstance(value, ErrorReply) and int(value) > counter["value"]
+        for value, counter in zip(stored_values, client.counters)
+    ):
+        return True
+    cluster.run_local("resume", "data-b1")
+    client.wait_for_progress(30)
+    return False
+
+
 def main():
     with Cluster(2, "--workers", 1, "--data-nodes", 2) as cluster:
         cluster.wait_until_healthy()
         addresses = get_site_addresses(cluster, "b")
+        router = Router([cluster.address])
         with (
             CounterClient("redis-py", addresses, make_keys("redis-py")) as python_client,
             CounterClient("ioredis", addresses, make_keys("ioredis")) as node_client,
         ):
             if not IS_CONTROL:
+                wait_until(
+                    lambda: pause_gateway_before_reply(cluster, router, node_client),
+                    60,
+                    "an increment without a reply",
+                )
                 cluster.run_local("kill", "data-b1")
             counts = [count_repeated_increments(client) for client in (python_client, node_client)]
             return (

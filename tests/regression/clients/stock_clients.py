@@ -77,6 +77,11 @@ class CounterClient:
             if line.endswith("\n"):
                 self.counters = json.loads(line)
 
+    def wait_for_reports(self, report_count):
+        for _ in range(report_count):
+            counters = self.counters
+            wait_until(lambda: self.counters is not counters, 30, "the client's next report")
+
     def wait_for_progress(self, timeout_s):
         """Returns whether every counter gets 50 further replies within `timeout_s`."""
         start_counts = [counter["acknowledged"] for counter in self.counters]
