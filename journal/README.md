@@ -195,8 +195,6 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
-- [increment-test-missed-its-window.md](increment-test-missed-its-window.md): The expected failure of a repeated INCR passed now and then.
-- [test-primary-handed-back.md](test-primary-handed-back.md): The controller moved the primary that a test had chosen.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
 - [drifted-member.md](drifted-member.md): A member whose clock had drifted blocked an election.
@@ -245,6 +243,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
 - [import-drops-producer-state.md](import-drops-producer-state.md): An import dropped the IDMP state of a stream.
 - [import-reload-needs-first-address.md](import-reload-needs-first-address.md): A live import lost its copy while the node of `--address` was down.
+- [increment-test-missed-its-window.md](increment-test-missed-its-window.md): The expected failure of a repeated INCR passed now and then.
 - [invalidation-behind-blocked-command.md](invalidation-behind-blocked-command.md): Bug: an invalidation waited behind a blocked command.
 - [ioredis-duplicate-shard-messages.md](ioredis-duplicate-shard-messages.md): ioredis got each sharded message twice.
 - [keep-new-keys-deletes-keys.md](keep-new-keys-deletes-keys.md): `--keep-new-keys` deleted keys whose archived value had expired.
