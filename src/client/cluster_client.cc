@@ -146,15 +146,12 @@ Status ClusterClient::refresh_topology() {
     std::ranges::rotate(known_addresss_, known_addresss_.begin() + 1);
     status = fetch_topology(endpoint);
     if (status || !is_unavailable(status.error())) break;
+    for (const io::Endpoint& fallback : std::exchange(options_.fallback_endpoints, {})) {
+      if (std::ranges::count(known_addresss_, fallback) == 0)
+        known_addresss_.insert(known_addresss_.end() - 1, fallback);
+    }
   }
   return status;
-}
-
-void ClusterClient::add_known_seeds(ClusterOptions& options) const {
-  for (const io::Endpoint& endpoint : known_addresss_) {
-    if (std::ranges::count(options.seed_endpoints, endpoint) == 0)
-      options.seed_endpoints.push_back(endpoint);
-  }
 }
 
 std::vector<Slot> ClusterClient::list_first_slots() const {

@@ -27,6 +27,8 @@ struct ClusterOptions {
   // Treats a primary that is not in cluster mode as the owner of all slots.
   bool allows_standalone = false;
   std::uint64_t database = 0;
+  // An earlier client has learned these nodes. They are used once a node is unavailable.
+  std::vector<io::Endpoint> fallback_endpoints = {};
 };
 
 // Represents a command for the primary of `slot`.
@@ -64,8 +66,6 @@ class ClusterClient {
   // Returns the primary of each slot.
   const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
   const std::vector<io::Endpoint>& get_known_addresss() const { return known_addresss_; }
-  // Lets a later client connect, even if the seeds of `options` are down by then.
-  void add_known_seeds(ClusterOptions& options) const;
   // Returns the lowest slot of each primary.
   std::vector<Slot> list_first_slots() const;
 
