@@ -388,8 +388,7 @@ class GameBackend:
     def migrate_seasons(self, ended_seasons: list[int]) -> None:
         """Records `ended_seasons`, which the example of 0.3.0 has ended. Repeat it if it fails.
 
-        Finish all pending work and stop all backends first. The receipts of a carry-over expire, so
-        each player gets the rating that the leaderboard has.
+        Finish all pending work and stop all backends first.
         """
         if not ended_seasons or self._cluster.exists(ENDED_SEASONS_KEY):
             return
@@ -397,10 +396,23 @@ class GameBackend:
             if not self._cluster.exists(get_season_key(season, "ended")):
                 raise ValueError(f"season {season} has not ended")
         for player, score in self._cluster.zscan_iter(LEADERBOARD_KEY, count=PAGE_ROW_COUNT):
-            rating = int(score) // TIME_RANGE
-            self._cluster.hset(get_player_key("inventory", player), "rating", rating)
-            self._cluster.set(get_player_key("seasons", player), len(ended_seasons))
+            season_count = self._count_carried_seasons(player, score, ended_seasons)
+            self._cluster.set(get_player_key("seasons", player), season_count)
         self._cluster.rpush(ENDED_SEASONS_KEY, *ended_seasons)
+
+    def _count_carried_seasons(self, player: str, score: float, ended_seasons: list[int]) -> int:
+        """Counts the carry-overs of 0.3.0. Their receipts expire, so it also compares scores."""
+        rating = self.get_inventory(player).get("rating", 0)
+        for index, season in reversed(list(enumerate(ended_seasons))):
+            final_score = self._cluster.zscore(get_season_key(season, "final"), player)
+            if (
+                rating == score // TIME_RANGE
+                or final_score != 2 * score
+                or self._cluster.exists(f"{get_player_key('receipt', player)}:season:{season}")
+            ):
+                return index + 1
+            score = final_score
+        return 0
 
     def _apply_ended_seasons(self, player: str) -> int:
         """Reduces the inventory's rating once for each ended season. Returns their count."""
