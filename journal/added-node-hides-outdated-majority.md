@@ -25,3 +25,6 @@ Only a false confirmation would then leave the user valid. That costs one more s
 
 **Decision.** That confirmation was not built. The removed nodes would accept the user with or without it, because no message reaches them. It would only repeat the manual's instruction to stop a removed node,
 and the replacement of two lost nodes by the procedure of 0.3.0 would leave every later change of users `UNCERTAIN`.
+
+A second independent model reviewer finds that this shows a cost, and not that no fix exists. The promise concerns an *acknowledged* revocation, so `UNCERTAIN` would keep it even though those nodes accept the user.
+Only the last reason stands. The case also needs an operator who skips the documented stop of most data nodes.

@@ -12,3 +12,11 @@ Found by an independent model tester of clients.
 Listing another site's copy as a replica would give ioredis a live port, but would also send its `scaleReads` there. That was not built.
 
 **Tests.** `clients/glide_keeps_stopped_gateway` and `clients/ioredis_subscriber_stays_on_stopped_node` are expected failures.
+
+## Review
+
+An independent model reviewer finds no proof that either is impossible to fix. For GLIDE, the substitute could keep serving that client's connections for longer than its backoff before it sends `MOVED`.
+That has not been tried. For ioredis, the rejected replica is a trade-off against the latency of reads.
+
+The same tester saw GLIDE 2.6.2 hang for good when `MOVED` arrived during its cluster scan, also with Valkey 9.1. The reviewer sees no remedy in a server, which must redirect after a slot move.
+Scans on a client of their own avoid it. No test shows it, because it depends on a race within the client.

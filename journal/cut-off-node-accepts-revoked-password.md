@@ -26,3 +26,6 @@ which the known issue does not say. That follows from the documented rule, and w
 
 **Decision.** The manual of 0.3.0 promises `status`, `INFO`, `CLUSTER` and the forced recovery with only a password on such a node, so the third option breaks procedures that follow it.
 The only other remedy is to acknowledge no revocation while a data node is unreachable, which that manual also rules out, and which would not stop the node from accepting the password.
+
+A second independent model reviewer agrees with the decision. No fix keeps all of three promises: an acknowledged revocation holds everywhere, it is acknowledged while a node is unreachable,
+and a password suffices on that node. Withholding the acknowledgement would keep the first, but then no revocation could complete during a site's outage.

@@ -18,3 +18,6 @@ A request that arrives after the write has failed cannot be told from one that t
 
 **What remains.** A third model tester showed that a script behind another caller's `MOVED` write succeeds, and silently loses its message (`script_message_is_dropped_behind_moved_write.py`, an expected failure).
 Delivering the messages of a script that has written would break the promise above, since the node cannot tell whose write a message announces. Refusing every script there would give it the redirection of another slot. Neither was built.
+
+**Review.** An independent model reviewer **refutes** the second objection: the refusal need not repeat the write's `MOVED`. `CLUSTERDOWN` says that nothing was executed, so the client can resend the script with its message.
+That has not been tried, and would leave only the requests that a gateway had already forwarded. Release 0.3.0 delivered these messages.

@@ -35,3 +35,6 @@ So no redis-py program could ever get `CLUSTERDOWN`. It would get `ClusterError(
 `LOADING` counts as a connection error, and causes the same resend. With the documented errors, the resend arrives on a new connection, and the first argument applies.
 
 ioredis resends a pipeline only if all its errors are equal, so never after `UNCERTAIN`. It resends a successful transaction after `MOVED`, which a server cannot avoid sending.
+
+A second independent model reviewer read the pipelines of redis-py 7.4.0 and ioredis, and confirms what this section says of their retries. The verdict is a trade-off, not an impossibility:
+an error that redis-py does not retry would stop the resend, and would break the handlers and automatic retries that the manual of 0.3.0 promises. The first argument holds without such a condition.

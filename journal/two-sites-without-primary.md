@@ -26,3 +26,9 @@ and [member-exclusion.md](member-exclusion.md#what-stays-blocked) have the two r
 
 In all of them, `force-recover` loses nothing if nobody has restored a disk or a machine.
 `status` says so, and names the member that cannot prove its log. `status_explains_restart_of_hung_member` and `status_explains_reboot_during_site_outage` follow that advice, and read the last write back.
+
+## Review
+
+An independent model reviewer could refute neither argument. A reboot leaves no memory or elapsed time that could date the disk.
+For the hang, the machine's uptime is continuous, but so it is in run 2 if the hypervisor advances the clock or the image is under a second old. Trusting it would extend the
+[known loss](resumed-memory-image.md#what-remains) to restarted processes, whose writes the guarantees keep. Only evidence from outside the image, such as a hypervisor's generation ID, could separate the runs.
