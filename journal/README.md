@@ -336,6 +336,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [script-caches-exceed-memory.md](script-caches-exceed-memory.md): Bug: compiled scripts on replicas made writes fail.
 - [script-message-overtakes-write.md](script-message-overtakes-write.md): Bug: a script's message overtook an earlier write of its connection.
 - [script-writes-unverified-slot.md](script-writes-unverified-slot.md): A script wrote to a recovered shard's unverified slots.
+- [scripts-that-assumed-no-stall.md](scripts-that-assumed-no-stall.md): Two regression scripts assumed that no process stalls.
 - [second-recovery-ignores-returned-log.md](second-recovery-ignores-returned-log.md): A second forced recovery ignored the only intact log.
 - [self-connection.md](self-connection.md): A connection to a stopped node reached itself.
 - [shard-channel-redirection-loop.md](shard-channel-redirection-loop.md): Bug: gateways redirected a shard channel to each other.

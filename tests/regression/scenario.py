@@ -87,6 +87,16 @@ def run_keelkv(*arguments, check=True, timeout_s=120, **options):
     return result
 
 
+def wait_until_nodes_are_reachable(address):
+    """Waits until the data node at `address` reaches every node of its configuration."""
+
+    def are_nodes_reachable():
+        output = run_keelkv("cluster", "status", "--address", address, "--json", check=False).stdout
+        return output and all(node["is_reachable"] for node in json.loads(output)["nodes"])
+
+    wait_until(are_nodes_reachable, 60, f"{address} to reach the other nodes")
+
+
 class Connection:
     """A RESP2 and RESP3 client. Maps, sets and pushes are returned as flat lists."""
 

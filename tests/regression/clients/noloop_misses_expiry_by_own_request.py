@@ -15,19 +15,28 @@ from regression.clients.client_helpers import (
     hand_over_shard,
     send_pipeline,
 )
-from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
+from regression.scenario import IS_CONTROL, Cluster, Connection, run_main, wait_until
 
 
 ROUND_COUNT = 4
 BATCH_SIZE = 20
 
 
-def is_expiry_reported(address, writer, command):
+def track_expiring_key(address, writer):
+    """Returns a connection that has read `session`, or None if that expired before the read."""
     reader = PushConnection(address)
     check_reply(reader.call("CLIENT", "TRACKING", "ON", *([] if IS_CONTROL else ["NOLOOP"])), "OK")
     check_reply(writer.call("SET", "session", "valid", "PX", 150), "OK")
     time.sleep(0.03)
-    check_reply(reader.call("GET", "session"), "valid")
+    if (value := reader.call("GET", "session")) is None:
+        reader.close()
+        return None
+    check_reply(value, "valid")
+    return reader
+
+
+def is_expiry_reported(address, writer, command):
+    reader = wait_until(lambda: track_expiring_key(address, writer), 30, "a read before the expiry")
     deadline = time.monotonic() + 0.2
     while time.monotonic() < deadline:
         send_pipeline(reader, *[command] * BATCH_SIZE)

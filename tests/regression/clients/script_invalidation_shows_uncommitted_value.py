@@ -7,10 +7,9 @@
 4. Expected: B has received no push with "uncommitted", a value that the log never committed.
 """
 
-import signal
 import time
 
-from regression.clients.client_helpers import PushConnection, check_reply, send_signal
+from regression.clients.client_helpers import PushConnection, check_reply
 from regression.scenario import IS_CONTROL, Connection, HealthyCluster, Router, run_main
 
 SCRIPT = "return redis.call('INCR', '{p}:score:' .. redis.call('GET', KEYS[1]))"
@@ -25,15 +24,13 @@ def main():
         writer, tracker = Connection(primary["address"]), PushConnection(primary["address"])
         check_reply(writer.call("SET", "{p}:pointer", "committed"), "OK")
         check_reply(tracker.call("CLIENT", "TRACKING", "ON", *["NOLOOP"][:IS_CONTROL]), "OK")
-        for name in remote_names:
-            send_signal(cluster, name, signal.SIGSTOP)
+        cluster.run_local("pause", *remote_names)
         time.sleep(0.1)
         writer.send("SET", "{p}:pointer", "uncommitted")
         time.sleep(0.1)
         tracker.send("EVAL", SCRIPT, 1, "{p}:pointer")
         push = tracker.get_push(0.5)
-        for name in [primary["node"], *(node["name"] for node in log_nodes)]:
-            send_signal(cluster, name, signal.SIGKILL)
+        cluster.run_local("kill", primary["node"], *(node["name"] for node in log_nodes))
         time.sleep(0.5)
         for name in remote_names:
             cluster.run_local("start", name)

@@ -46,7 +46,7 @@ def read_during_failover():
         replica.call("READONLY")
         wait_until(lambda: replica.call("XLEN", KEYS[-1]) == 1, 30, "the entries on data-b1")
         if not IS_CONTROL:
-            os.kill(pids["data-a1"], signal.SIGSTOP)
+            cluster.run_local("pause", "data-a1")  # Unlike a signal, this waits for every thread.
         for reader, key in zip(readers, KEYS):
             reader.send("XREAD", "BLOCK", 0, "STREAMS", key, "$")
         wait_until(lambda: observer.call("CLIENT", "LIST").count("cmd=xread") == 2, 30, "XREAD")

@@ -16,6 +16,7 @@ from regression.scenario import (
     ErrorReply,
     run_keelkv,
     wait_until,
+    wait_until_nodes_are_reachable,
 )
 
 
@@ -116,7 +117,7 @@ def run_with_added_node(*added_names):
         write_configuration(configuration_path, NODE_NAMES)
         for name in NODE_NAMES:
             start_node(name)
-        time.sleep(2)
+        wait_until_nodes_are_reachable(address)
         run_keelkv("cluster", "init", "--address", address, "--shards", 1)
         wait_until(
             lambda: not run_keelkv(

@@ -24,6 +24,14 @@ def main():
         first_import.kill_process()
         primary, replica = primaries[1], replicas[1][0]
         if not IS_CONTROL:
+            # A primary ignores the failover of a node that it does not know as a replica.
+            wait_until(
+                lambda: all(
+                    node.call("CLUSTER", "NODES").count(" slave ") == 2 for node in primaries
+                ),
+                30,
+                "the roles of both replicas",
+            )
             replica.call("CLUSTER", "FAILOVER")
             wait_until(lambda: primary.get_info()["role"] == "slave", 20, "the failover")
             primary, replica = replica, primary

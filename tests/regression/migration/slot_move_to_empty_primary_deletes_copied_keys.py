@@ -8,7 +8,7 @@ Control: the keys move to the other existing primary.
 
 import time
 
-from regression.scenario import IS_CONTROL, SetupError, run_main
+from regression.scenario import IS_CONTROL, SetupError, run_main, wait_until
 from regression.migration.sources import Scenario, fill_server, get_key_slot, join_nodes
 
 KEY_COUNT = 1000
@@ -25,6 +25,7 @@ def main():
         receiver.call("CLUSTER", "SETSLOT", slot, "IMPORTING", owner.call("CLUSTER", "MYID"))
         owner.call("CLUSTER", "SETSLOT", slot, "MIGRATING", receiver.call("CLUSTER", "MYID"))
         time.sleep(3)  # A new node reports CLUSTERDOWN for its first 2 s.
+        wait_until(lambda: "cluster_state:ok" in added.call("CLUSTER", "INFO"), 30, "the new node")
         keys = [f"{{b}}:{index}" for index in range(KEY_COUNT // 2)]
         reply = owner.call("MIGRATE", "127.0.0.1", receiver.port, "", 0, 5000, "KEYS", *keys)
         if reply != "OK":

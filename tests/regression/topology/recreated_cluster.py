@@ -5,6 +5,7 @@ import shutil
 import time
 from pathlib import Path
 
+from regression.scenario import wait_until_nodes_are_reachable
 from regression.topology.deployment import SlotClient
 
 KEYS = [f"player:{index}" for index in range(60)]
@@ -42,7 +43,7 @@ def recreate_cluster(cluster, saved_name, is_saved_node_left_out):
         names.remove(saved_name)
     cluster.run_local("start", *names)
     cluster.write_configuration(configuration)
-    time.sleep(2)
+    wait_until_nodes_are_reachable(cluster.address)
     cluster.run_command("init", "--shards", 6, "--timeout", 30)
     write_keys(cluster, "new")
     return saved_directory

@@ -1,0 +1,16 @@
+# Two regression scripts assumed that no process stalls
+
+Found by stopping random processes of each short regression script for 70 to 400 ms.
+
+| Script | Symptom | Cause | Fix |
+|---|---|---|---|
+| `clients/unreported_xread_skips_entries` | The first reader got `CLUSTERDOWN`. | `kill` returns before SIGSTOP has stopped every thread, so the primary can still execute the requests that should find it paused. Letting it run for up to 20 ms at that point failed 17 of 18 runs. | `local pause`, which waits until the process has stopped |
+| `clients/noloop_misses_expiry_by_own_request` | The setup read no value. | The key's lifetime of 150 ms had passed before the first read. | A round begins only once that read has returned the value. |
+
+Four other setups now wait for a condition that they assumed: reachable nodes before `cluster init`, paused and exited nodes in `clients/script_invalidation_shows_uncommitted_value`,
+and the roles and the state of a source cluster. No limit, workload or assertion has changed.
+
+**Not changed.** Many scripts keep one connection to the primary, and fail if it moves. Continuous stalls of 80 ms made 4 of 207 scripts fail,
+each after the controller had moved a [slow primary](../docs/operators/operations.md#a-slow-primary) as documented.
+
+**Not reproduced.** `topology/site_client_loops_on_reused_port` passed 22 runs with stalls of about 2 s.
