@@ -272,6 +272,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [node-redis-discovery-hangs.md](node-redis-discovery-hangs.md): node-redis waited without a limit for a crashed node.
 - [node-redis-loses-shard-channel.md](node-redis-loses-shard-channel.md): node-redis loses a moved shard channel (open).
 - [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
+- [observed-crash-hides-revert.md](observed-crash-hides-revert.md): A copy trusted a reverted member because it had seen the other holder crash.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
 - [overload-outruns-refusals.md](overload-outruns-refusals.md): Sustained overload outran the refusals and the snapshots.
 - [own-script-write-invalidated-late.md](own-script-write-invalidated-late.md): A connection's own script write was invalidated after its reply.

@@ -24,6 +24,9 @@ Both timeouts are gone. At its start and after each reconnect, a copy records ev
 
 The first record of a later epoch exceeds every recorded end, so neither rule has to expire.
 
+The first version counted unsynced records too, and an independent model tester showed that one stalled disk then stopped a shard after a partition. A status now has the last position that the member has acknowledged.
+The rest of its log counts only while another member has restarted, or if it runs 0.3. `UnsyncedRecordOfStalledMemberBlocksNoElection` and the script `stalled_disk_blocks_election_after_partition` test that.
+
 | Rejected | Why |
 |---|---|
 | Require every connected member's promise, without a timeout | One stalled disk would stop a shard after each restart of its copies |

@@ -31,7 +31,8 @@ KEELKV_MAP_STRUCT(log::LeaseEvidence, LeaseEvidence, lapsed_renewal_ids, revoked
 KEELKV_MAP_STRUCT(log::LogStatus, LogStatus, incarnation, sequence, exists, state, start, end,
                   snapshot, commit_lsn, size_bytes, lease, leader_epoch, leader_name,
                   successor_name, latest_commit, synced_sequence, tie_breaker, space_level,
-                  watcher_epoch, cluster_id, is_snapshot_corrupt, has_explicit_machine, shard_time);
+                  watcher_epoch, cluster_id, is_snapshot_corrupt, has_explicit_machine, shard_time,
+                  acknowledged_end);
 KEELKV_MAP_STRUCT(log::StatusRequest, StatusRequest, request_id, is_identity_check);
 KEELKV_MAP_STRUCT(log::StatusResult, StatusResult, request_id, status, node_time,
                   is_cluster_id_required);

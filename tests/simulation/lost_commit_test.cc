@@ -382,6 +382,7 @@ TEST_P(LostCommit, ElectionWaitsForHolderWithStalledDisk) {
 
 TEST_P(LostCommit, ElectionWaitsForHolderThatStopsAfterItsFirstStatus) {
   start_with_bug("bug_ignore_unobserved_records");
+  scope_.enable_bug("bug_trust_last_status_of_stopped_member");
   leave_last_commit_on_running_member();
   get_log_node(kSiteC).start();
   get_log_node(kSiteA).stall_disk_for(20s);
@@ -393,6 +394,39 @@ TEST_P(LostCommit, ElectionWaitsForHolderThatStopsAfterItsFirstStatus) {
   require(get_session(kSiteB).get_status().members[kSiteB].health == log::MemberHealth::kRecovering,
           "the status explains why");
   get_log_node(kSiteA).start();
+}
+
+TEST_P(LostCommit, UnsyncedRecordOfStalledMemberBlocksNoElection) {
+  start_with_bug("bug_wait_for_unsynced_records");
+  get_log_node(kSiteA).stall_disk_for(15s);
+  run_for(100ms);
+  for (const char* site : {"b", "c"}) cluster_->set_site_isolated(site, true);
+  run_for(3s);
+  for (const char* site : {"b", "c"}) cluster_->set_site_isolated(site, false);
+  // This keeps the appends that the partition has only delayed from arriving.
+  for (const char* name : {"log-b1", "log-c1"}) cluster_->get_network().cut_path("data-a1", name);
+  require(commits_within(5s), "the other members elect a leader");
+  for (const char* name : {"log-b1", "log-c1"})
+    cluster_->get_network().restore_path("data-a1", name);
+}
+
+// Data-b1 sees log-c1 stop before any status has shown the last commit.
+TEST_P(LostCommit, ObservedStopOfHolderVerifiesNoSilentMember) {
+  start_with_bug("bug_trust_last_status_of_stopped_member");
+  application_->set_workload_running(false);
+  run_for(2500ms);
+  const MachineImage image = get_log_node(kSiteA).copy_machine();
+  get_log_node(kSiteB).pause_for(1s);
+  application_->set_workload_running(true);
+  run_for(20ms);
+  get_log_node(kSiteA).pause_for(10s);
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).kill();
+  for (const std::size_t index : {kSiteA, kSiteC}) get_data_node(index).kill();
+  run_for(4s);
+  get_log_node(kSiteA).restore_machine(image);
+  for (const std::size_t index : {kSiteA, kSiteB}) get_log_node(index).start();
+  run_for(5s);
+  get_log_node(kSiteC).start();
 }
 
 TEST_F(LogScenario, NewCopiesElectWithoutStalledMemberThatHasNoFurtherRecord) {

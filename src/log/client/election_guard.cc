@@ -98,8 +98,13 @@ bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t
   if (!peer.status && !knows_latest_epoch_) return true;
   MemberReports other_reports = input.reports;
   other_reports[index] = nullptr;
+  // A leader may still count what a member had acknowledged before its restart.
+  const bool has_restarted_member = std::ranges::any_of(other_reports, [](const LogStatus* status) {
+    return status != nullptr && status->leader_epoch == 0;
+  });
+  const Position current_end = has_restarted_member && peer.status ? peer.status->end : Position{};
   return peer.is_checked_end_outdated ||
-         peer.checked_end > find_latest_end(input.membership, other_reports);
+         std::max(peer.checked_end, current_end) > find_latest_end(input.membership, other_reports);
 }
 
 CommitLoss ElectionGuard::get_commit_loss() const {

@@ -104,6 +104,8 @@ bool MemberTracker::record_answer(ConnectionId connection, const LeaseResult& re
   }
   if (result.send_time >= resumption_time_)
     peer->answered_time = std::max(peer->answered_time, result.send_time);
+  if (peer->is_observed)
+    peer->observation_time = std::max(peer->observation_time, result.send_time);
   has_changed_ |=
       previous.request_time < clock_check_time_ && result.send_time >= clock_check_time_;
   return has_changed_;
@@ -125,6 +127,18 @@ void MemberTracker::handle_connection_change(ConnectionId connection) {
   } else if (std::exchange(peer->answered_time, MonotonicTime::max()) <= now - kMaxObservationGap &&
              !reach_injection_point("bug_ignore_observation_gap")) {
     peer->is_observed = false;
+  }
+  peer->disconnection_time = context_.is_connected(connection) ? MonotonicTime::min() : now;
+  if (!context_.is_connected(connection) && peer->is_observed) {
+    // The answers carry sync marks that cover every commit which the stopped node has shared.
+    schedule_watches();
+    for (Peer& other : peers_) {
+      if (context_.is_connected(other.connection.get_id())) {
+        context_.request_clock_sample(other.connection.get_id());
+      } else if (is_observed(other)) {
+        other.observation_time = now;
+      }
+    }
   }
   invalidate_status(connection);
 }
@@ -278,7 +292,7 @@ MemberFlags MemberTracker::find_unobserved_members() const {
   MemberFlags was_unobserved{};
   std::ranges::transform(*membership_, was_unobserved.begin(), [this](const Member& member) {
     const Peer* peer = find_peer(member.node.name);
-    return peer == nullptr || !is_observed(*peer);
+    return peer == nullptr || !is_observed(*peer) || has_unobserved_last_commits(*peer);
   });
   return was_unobserved;
 }
@@ -521,6 +535,17 @@ MemberReports MemberTracker::get_checked_reports() const {
   return count >= kQuorumSize ? reports : MemberReports{};
 }
 
+// The last status of the stopped `peer` can be a second older than its last commit. Only an
+// observation of the other members that has outlasted it covers that commit.
+bool MemberTracker::has_unobserved_last_commits(const Peer& peer) const {
+  return std::ranges::any_of(*membership_, [&](const Member& member) {
+    const Peer* other = find_peer(member.node.name);
+    return other != nullptr && other->status && !is_observed(*other) &&
+           other->observation_time < peer.disconnection_time &&
+           !reach_injection_point("bug_trust_last_status_of_stopped_member");
+  });
+}
+
 void MemberTracker::record_checked_ends() {
   if (!membership_) return;
   const MemberReports reports = get_reports();
@@ -535,7 +560,11 @@ void MemberTracker::record_checked_ends() {
     Peer& peer = get_peer((*membership_)[index]);
     if (!peer.is_end_check_due || peer.reading.request_time < clock_check_time_) continue;
     peer.is_end_check_due = peer.is_checked_end_outdated = false;
-    peer.checked_end = std::max(reports[index]->end, reports[index]->latest_commit);
+    const LogStatus& status = *reports[index];
+    const bool counts_whole_log = status.acknowledged_end == Position{} ||
+                                  reach_injection_point("bug_wait_for_unsynced_records");
+    peer.checked_end =
+        std::max(counts_whole_log ? status.end : status.acknowledged_end, status.latest_commit);
     if (may_be_reverted[(index + 1) % kMemberCount] || may_be_reverted[(index + 2) % kMemberCount])
       peer.unobserved_end = peer.checked_end;
   }

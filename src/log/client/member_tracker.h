@@ -29,6 +29,9 @@ class MemberTracker {
     // The copy has seen the node follow a leader, and has lost no connection to it since, except
     // by the end of its process.
     bool is_observed = false;
+    // At this time the node was observed, and either had stopped or answered a request.
+    MonotonicTime observation_time = MonotonicTime::min();
+    MonotonicTime disconnection_time = MonotonicTime::min();  // It is min() while connected.
     // The node has answered a request of this time. It is max() once the connection has closed.
     MonotonicTime answered_time = MonotonicTime::min();
     // This is Environment::count_unanswered_attempts() when `is_observed` was last set.
@@ -45,8 +48,8 @@ class MemberTracker {
     // The copy has established, as a leader and since `connection_time`, that the node has
     // forgotten no commit of another leader.
     bool is_verified = false;
-    // This is the member's log end or latest known commit at the last clock check that it has
-    // answered. It covers every record that another member can have lost in an earlier revert.
+    // This is the member's acknowledged end or latest known commit at the last clock check that it
+    // has answered. It covers every commit that another member can have lost in an earlier revert.
     Position checked_end;
     bool is_end_check_due = true;
     // The copy has started, or a node has reconnected, since `checked_end` was set.
@@ -164,6 +167,7 @@ class MemberTracker {
   void handle_missed_time(MonotonicTime start_time, MonotonicTime now);
   // Returns the statuses of the members that have answered the last clock check, if a quorum has.
   MemberReports get_checked_reports() const;
+  bool has_unobserved_last_commits(const Peer& peer) const;
   void record_checked_ends();
   MemberPositions get_unobserved_ends() const;
   void start_observations();

@@ -24,7 +24,10 @@ HostedLog::HostedLog(ServiceContext& context, ShardId shard_id)
       shard_id_(shard_id),
       acceptor_(shard_id, context.options.node_name, context.lease_grantor, context.storage),
       initial_wall_offset_ms_(context.environment.get_unix_time() -
-                              context.environment.get_time().time_since_epoch() / 1ms) {}
+                              context.environment.get_time().time_since_epoch() / 1ms) {
+  // An earlier process may have acknowledged every stored record.
+  if (const StoredLog* log = context.storage.find_log(shard_id)) acknowledged_end_ = log->get_end();
+}
 
 ReadRequest HostedLog::make_catch_up_request() const {
   const Lsn matched_lsn = acceptor_.get_matched_lsn();
@@ -112,6 +115,7 @@ void HostedLog::send_synced_replies() {
   while (!unsynced_matches_.empty() &&
          unsynced_matches_.front().write_sequence <= synced_sequence) {
     durable_lsn_ = unsynced_matches_.front().matched_lsn;
+    acknowledged_end_ = std::max(acknowledged_end_, Position{acknowledged_epoch_, durable_lsn_});
     unsynced_matches_.pop_front();
   }
   if (durable_lsn_ != previous_durable_lsn &&
@@ -388,6 +392,7 @@ LogStatus HostedLog::make_status() {
   const MonotonicTime now = context_.environment.get_time();
   LogStatus status = acceptor_.get_status(now);
   status.has_explicit_machine = context_.options.has_explicit_machine;
+  status.acknowledged_end = std::min(acknowledged_end_, status.end);
   status.sequence = context_.make_status_sequence(now);
   if (shard_time_offset_ms_) {
     status.shard_time = *shard_time_offset_ms_ + now.time_since_epoch() / 1ms;

@@ -116,6 +116,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   std::deque<UnsyncedMatch> unsynced_matches_;
   Lsn scheduled_lsn_ = 0;
   Lsn durable_lsn_ = 0;
+  Position acknowledged_end_;           // See LogStatus::acknowledged_end.
   bool has_unsequenced_match_ = false;  // See StoredLog::get_sequenced_lsn().
   std::optional<UnsyncedPromise> unsynced_promise_;
   std::uint64_t creation_sequence_ = 0;

@@ -24,13 +24,13 @@ from regression.scenario import (
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 LOG_NODES = ("log-a1", "log-b1", "log-c1")
-MAX_ATTEMPT_COUNT = 5
 
 
 def call_with_retries(router, *arguments, deadline_s=20):
     """Resends the idempotent command `arguments` if a stall has left its outcome unknown."""
-    for _ in range(MAX_ATTEMPT_COUNT):
-        reply = router.call(*arguments, deadline_s=deadline_s)
+    deadline, reply = time.monotonic() + deadline_s, NO_REPLY
+    while (remaining_s := deadline - time.monotonic()) > 0:
+        reply = router.call(*arguments, deadline_s=remaining_s)
         if not isinstance(reply, ErrorReply) or not reply.startswith(("UNCERTAIN", NO_REPLY)):
             break
     return reply

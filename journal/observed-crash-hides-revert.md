@@ -1,0 +1,13 @@
+# A copy trusted a reverted member because it had seen the other holder crash
+
+Found by an independent model tester of the [fix for a stalled holder](election-outlasts-stalled-holder.md).
+
+**Symptom.** Log-a1 and log-c1 stored 10 keys, and log-c1 and the primary crashed at once. Log-a1 went silent, and restarted from an image. A running copy elected a log without the keys.
+
+**Cause.** The copy had [observed](unobserved-restart.md) log-c1 until its crash, and so trusted the restart of log-a1. But its last status of log-c1 was older than the writes.
+
+**Fix.** When a member stops, the copy asks the others for their statuses. Its observation counts only for members that were still observed afterwards, whose sync marks therefore cover its last commit.
+
+**Tests.** `LostCommit.ObservedStopOfHolderVerifiesNoSilentMember`, with a deliberate bug, and `log/observed_crash_of_holder_hides_revert`.
+
+**Cost.** If one log process stops while another is silent or unobserved, and that one then restarts, the shard waits for the first or for `force-recover`.
