@@ -1,7 +1,7 @@
 """A later LPOP takes a blocked client's element if the list has a short lifetime.
 
 1. A client blocks in BLPOP.
-2. Another pipelines a transaction of RPUSH and PEXPIRE 900, and then LPOP.
+2. Another pipelines a transaction of RPUSH and PEXPIRE 900, then LPOP.
    The control sets an hour.
 3. As in Valkey, the blocked client must get the element.
 """
