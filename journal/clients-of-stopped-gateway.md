@@ -7,7 +7,7 @@ Found by an independent model tester of clients.
 | GLIDE | One or two writes time out after 1 s when its site's data node returns from a planned restart. | Its debug log shows that it is still in the backoff of its reconnection when `MOVED` names that node. |
 | ioredis | A client that only subscribes gets no message while its site's only data node is stopped. `slotsRefreshInterval: 1000` avoids that. | A site view lists only that node, and without a command connection nothing makes the client refresh. |
 
-**Failed attempt.** GLIDE seemed to keep the address because a former gateway is listed with one slot. With that entry left out of `CLUSTER SLOTS`, 5 of 5 runs still failed, so the change was removed.
+**Failed attempt.** GLIDE seemed to keep the address because a former gateway is listed with one slot. With that entry left out of `CLUSTER SLOTS`, 5 of 5 runs still failed, so the change was removed. Not tried: letting the substitute serve GLIDE for longer than that backoff before it sends `MOVED`.
 
 Listing another site's copy as a replica would give ioredis a live port, but would also send its `scaleReads` there. That was not built.
 

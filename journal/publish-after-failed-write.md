@@ -21,3 +21,4 @@ Delivering the messages of a script that has written would break the promise abo
 
 **Review.** An independent model reviewer **refutes** the second objection: the refusal need not repeat the write's `MOVED`. `CLUSTERDOWN` says that nothing was executed, so the client can resend the script with its message.
 That has not been tried, and would leave only the requests that a gateway had already forwarded. Release 0.3.0 delivered these messages.
+A model reviewer suggests a fix that keeps the promise, and has not been tried: undo a request that has published there, and answer `CLUSTERDOWN`.
