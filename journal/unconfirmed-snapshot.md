@@ -23,6 +23,7 @@ rebuilt, which cancels the snapshot. It publishes only after its commit LSN has 
 That left a replica with no other copy at its LSN: no second digest existed, and refusing its snapshot would stop the shard for good or lose records.
 So from cluster version 3 on, each change carries 4 bytes of the digest that it produces, and a replica compares them at the end of each entry.
 It is rebuilt while the log still has the records, and never counts an unchecked entry as applied.
+A first version kept the prefix of a failed replay, and compared it with the rebuilt copy. An independent model reviewer showed that with `store/unloaded_replica_reports_false_divergence`.
 
 | Rejected without building it | Reason |
 |---|---|

@@ -37,6 +37,7 @@ void EntryReplayer::prefetch_entries(store::Database& database, std::string_view
 Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::EntryView& entry,
                                          Lsn first_lsn, bool may_offload,
                                          std::vector<std::string>& slow_records) {
+  unchecked_prefix_.clear();  // A failed replay leaves one, which belongs to a discarded database.
   Status status;
   Lsn next_lsn = first_lsn;
   const bool is_prefetched = entry.get_last_lsn() <= prefetched_lsn_;
@@ -85,7 +86,6 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
     if (reports_ends && receipt) receipt_listener_->handle_record_end();
   });
   apply_batch();
-  if (!status) unchecked_prefix_.clear();
   KEELKV_RETURN_IF_ERROR(status);
   if (slow_records.empty()) KEELKV_RETURN_IF_ERROR(check_last_change(database));
   return next_lsn;
