@@ -168,7 +168,8 @@ MemberFlags find_unverified_members(const MemberReports& reports, const MemberFl
     }
   }
   MemberFlags is_unverified{};
-  if (missing_end > reported_end && !reach_injection_point("bug_ignore_unobserved_records")) {
+  if (missing_end > reported_end && std::ranges::count(reports, nullptr) == 1 &&
+      !reach_injection_point("bug_ignore_unobserved_records")) {
     std::ranges::transform(reports, is_unverified.begin(),
                            [](const LogStatus* status) { return status != nullptr; });
     return is_unverified;

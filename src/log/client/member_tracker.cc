@@ -131,13 +131,10 @@ void MemberTracker::handle_connection_change(ConnectionId connection) {
   peer->disconnection_time = context_.is_connected(connection) ? MonotonicTime::min() : now;
   if (!context_.is_connected(connection) && peer->is_observed) {
     // The answers carry sync marks that cover every commit which the stopped node has shared.
-    schedule_watches();
+    start_clock_check(now);
     for (Peer& other : peers_) {
-      if (context_.is_connected(other.connection.get_id())) {
-        context_.request_clock_sample(other.connection.get_id());
-      } else if (is_observed(other)) {
+      if (!context_.is_connected(other.connection.get_id()) && is_observed(other))
         other.observation_time = now;
-      }
     }
   }
   invalidate_status(connection);
@@ -538,6 +535,7 @@ MemberReports MemberTracker::get_checked_reports() const {
 // The last status of the stopped `peer` can be a second older than its last commit. Only an
 // observation of the other members that has outlasted it covers that commit.
 bool MemberTracker::has_unobserved_last_commits(const Peer& peer) const {
+  if (std::ranges::count(get_reports(), nullptr) > 1) return false;  // No election is possible.
   return std::ranges::any_of(*membership_, [&](const Member& member) {
     const Peer* other = find_peer(member.node.name);
     return other != nullptr && other->status && !is_observed(*other) &&
