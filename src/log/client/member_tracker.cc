@@ -538,7 +538,9 @@ bool MemberTracker::has_unobserved_last_commits(const Peer& peer) const {
   if (std::ranges::count(get_reports(), nullptr) > 1) return false;  // No election is possible.
   return std::ranges::any_of(*membership_, [&](const Member& member) {
     const Peer* other = find_peer(member.node.name);
+    // Peer::unobserved_end covers a member that had connected before the last answer of `peer`.
     return other != nullptr && other->status && !is_observed(*other) &&
+           other->connection_time > peer.reading.request_time &&
            other->observation_time < peer.disconnection_time &&
            !reach_injection_point("bug_trust_last_status_of_stopped_member");
   });
