@@ -358,6 +358,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [suspended-hypervisor.md](suspended-hypervisor.md): Guests of one hypervisor confirmed a stale read.
 - [suspended-observer.md](suspended-observer.md): A suspended primary continued with a reverted member.
 - [test-primary-handed-back.md](test-primary-handed-back.md): The controller moved the primary that a test had chosen.
+- [test-witness-wait.md](test-witness-wait.md): A test waited for a health that its scenario does not need.
 - [thread-limit.md](thread-limit.md): A limit on tasks aborted nodes.
 - [timeouts-in-log-rules.md](timeouts-in-log-rules.md): The rules of the log that depend on time.
 - [tls-buffers-of-idle-connections.md](tls-buffers-of-idle-connections.md): Bug: idle TLS connections kept their largest buffers.

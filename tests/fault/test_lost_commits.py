@@ -168,8 +168,9 @@ def test_copy_with_later_commit_blocks_election(cluster, old_image, witness):
     cluster.kill_nodes("log-a1", "log-b1", *others)
     # The witness tells log-c1 alone, which has to remember it when the witness is gone.
     cluster.start_nodes("log-c1")
+    # The witness may count it as recovering, if log-b1 timed out while its image was taken.
     wait_until(
-        lambda: cluster.get_shard()["log_members"][2]["health"] == "voting",
+        lambda: cluster.get_shard()["log_members"][2]["health"] in ("voting", "recovering"),
         "the witness has reached log-c1",
     )
     cluster.kill_nodes(witness)
