@@ -6,7 +6,7 @@
 
 **Cause.** A message waited only for the records of its connection. A refused write has none, and a gateway waited for any answer.
 
-**Fix.** After a write gets `MOVED`, `CLUSTERDOWN`, `READONLY`, `OOM` or `UNCERTAIN`, the requests that the node has received so far publish nothing. `PUBLISH` gets the write's error, so a client that resends the write resends the message too. After `UNCERTAIN` it gets an error that no client retries. The messages of scripts and transactions are dropped.
+**Fix.** After a write gets `MOVED`, `CLUSTERDOWN`, `READONLY`, `OOM` or `UNCERTAIN`, the requests that the node has received so far publish nothing. `PUBLISH` gets the write's error, so a client that resends the write resends the message too. After `UNCERTAIN` it gets an error that no client retries.
 
 A request that arrives after the write has failed cannot be told from one that the client sent after reading the error, so it publishes.
 
@@ -16,9 +16,13 @@ A request that arrives after the write has failed cannot be told from one that t
 
 **Correction.** A second model tester showed that a gateway's own refusal also dropped the messages of earlier unanswered requests. Each request now has its own flag (`message_before_failed_write_is_dropped.py`).
 
-**What remains.** A third model tester showed that a script behind another caller's `MOVED` write succeeds, and silently loses its message (`script_message_is_dropped_behind_moved_write.py`, an expected failure).
-Delivering the messages of a script that has written would break the promise above, since the node cannot tell whose write a message announces. Refusing every script there would give it the redirection of another slot. Neither was built.
+**Scripts and transactions.** A third model tester showed that a script behind another caller's `MOVED` write succeeded and silently lost its message, which release 0.3.0 delivered.
+Delivering it would break the promise above, since the node cannot tell whose write a message announces. As a model reviewer suggested, a request that has published there is now undone and refused, and a block with `PUBLISH` is refused before it executes.
+The tests are `script_message_is_dropped_behind_moved_write.py` and `test_publisher_behind_a_redirected_write_is_refused_as_a_whole`.
 
-**Review.** An independent model reviewer **refutes** the second objection: the refusal need not repeat the write's `MOVED`. `CLUSTERDOWN` says that nothing was executed, so the client can resend the script with its message.
-That has not been tried, and would leave only the requests that a gateway had already forwarded. Release 0.3.0 delivered these messages.
-A model reviewer suggests a fix that keeps the promise, and has not been tried: undo a request that has published there, and answer `CLUSTERDOWN`.
+The error after `MOVED` is `CLUSTERDOWN`: a script that followed another slot's redirection would be a failed write on the next connection, and refuse the scripts there. The cost is that a client that does not retry `CLUSTERDOWN` reports it, and that GLIDE delayed such a script by up to 3.9 s in a resharding.
+node-redis reported 541 such errors in that run, so it gets the `MOVED`: it routes a resend by its key.
+So does redis-py, whose asyncio pipeline may repeat successful writes after `CLUSTERDOWN`.
+
+**What remains.** The primary does not know of a failure that a gateway has seen, so a forwarded script still loses its messages (`forwarded_script_message_is_dropped.py`, an expected failure), as does a block that was forwarded before the failure.
+A flag in the forwarded request would let the primary undo the script. That has not been tried.

@@ -262,6 +262,15 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (!slot && !require_known_moves(spec, arguments)) return false;
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
+  if (const CommandQueue* const queue = find_command_queue();
+      queue != nullptr && spec.has_flag(kExecutesQueue) && follows_failed_write() &&
+      (queue->flags & commands::kPublishes) != 0 && !queue->has_rejected_command &&
+      !queue->has_several_slots) [[unlikely]] {
+    // No stock client resends a block after the EXECABORT of reject_request().
+    set_command_queue(nullptr);
+    get_watches().clear();
+    return reject_request(&spec, describe_publisher_refusal());
+  }
   if (gateway_client_ && gateway_client_->try_forward(spec, arguments, slot, request_bytes)) {
     return false;
   }

@@ -44,6 +44,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   RequestRunner* find_client() const { return client_; }
   // Delivers the pending notifications, and returns the messages that the request has published.
   std::vector<Message> take_messages();
+  // The request's thread may call this too. The result lacks pending keyspace events.
+  const std::vector<Message>& get_messages() const { return messages_; }
 
   // --- On the other thread ---
 

@@ -24,6 +24,7 @@ class MessageOutbox {
   void add_expiry_event(std::string_view name);
   void add_field_expiry_events(std::string_view name, bool is_key_deleted);
 
+  const std::vector<Message>& get_messages() const { return messages_; }
   bool is_empty() const { return messages_.empty(); }
   std::size_t get_message_count() const { return messages_.size(); }
   void discard_messages(std::size_t first_index) { messages_.resize(first_index); }

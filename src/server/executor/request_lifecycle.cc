@@ -89,8 +89,7 @@ bool RequestLifecycle::record_write_error(std::string_view reply) {
     error.remove_prefix(prefix.size());
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "UNCERTAIN") {
-    publish_refusal_ =
-        "ERR an earlier write of the pipeline may have failed; nothing was published";
+    publish_refusal_ = "ERR an earlier write of the pipeline may have failed; nothing was executed";
   } else if (code == "MOVED" || code == "CLUSTERDOWN" || code == "READONLY" || code == "OOM") {
     publish_refusal_ = error;  // A client that sends the write again then sends the message too.
   } else {

@@ -32,6 +32,8 @@ class RequestOffloader::Execution {
         shard_request_{.access = shard_request.access, .slot = shard_request.slot},
         resources_(port_, request),
         limits_(port_.get_write_limiter().sample_limits(port_)),
+        publisher_refusal_(client.follows_failed_write() ? client.describe_publisher_refusal()
+                                                         : ""),
         request_(request),
         environment_(client, thread_, resources_),
         client_description_(client.describe_for_log()),
@@ -61,6 +63,12 @@ class RequestOffloader::Execution {
         shard::refuse_oversized_transaction(transaction_, environment_.get_reply_buffer(), 0);
       is_refused_ =
           limits_.undo_if_exceeded(request_.get(), transaction_, environment_.get_reply(), 0);
+      if (!publisher_refusal_.empty() && has_published_message(environment_.get_messages())) {
+        transaction_.roll_back();
+        environment_.get_reply().truncate(0);
+        environment_.get_reply().write_error(publisher_refusal_);
+        is_refused_ = true;
+      }
       if (transaction_.get_effects_bytes() > 0) wait_for_reservations();
     } catch (const RequestStopped& stop) {
       if (!reach_injection_point("bug_keep_writes_of_stopped_request")) transaction_.roll_back();
@@ -151,6 +159,7 @@ class RequestOffloader::Execution {
   const shard::Request shard_request_;
   RequestResources resources_;
   const WriteLimits limits_;
+  std::string publisher_refusal_;  // It is empty if the request may publish.
   const OwnedRequest request_;
   DetachedEnvironment environment_;
   const std::string client_description_;

@@ -1,10 +1,29 @@
 #include "server/executor/request_runner.h"
 
+#include <algorithm>
+
 #include "commands/interruption.h"
 
 namespace keelkv::server {
 
 using enum RequestState;
+
+bool has_published_message(std::span<const Message> messages) {
+  return std::ranges::any_of(
+      messages, [](const Message& message) { return message.scope != MessageScope::kPort; });
+}
+
+// A client that follows the MOVED of another slot gets MOVED again. On a shared connection, that
+// would refuse further scripts without end. redis-py and node-redis route a resend by its own key.
+// After CLUSTERDOWN, the first may repeat a pipeline's writes, and the second does not retry.
+std::string RequestRunner::describe_publisher_refusal() const {
+  const std::string_view library_name = get_info().library_name;
+  if (!publish_refusal_.starts_with("MOVED") || library_name.starts_with("redis-py") ||
+      library_name.starts_with("valkey-py") || library_name.starts_with("node-redis")) {
+    return publish_refusal_;
+  }
+  return "CLUSTERDOWN The request publishes behind a redirected write; nothing was executed";
+}
 
 void RequestRunner::execute_atomically(const shard::Request& shard_request,
                                        const AtomicRequest& request) {
@@ -37,6 +56,13 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
       discard_attempt();
       is_too_slow = true;
       is_block_slow_ = request.is_block();
+    }
+    if (follows_failed_write() &&
+        has_published_message(get_port_executor().get_outbox().get_messages())) [[unlikely]] {
+      transaction.roll_back();
+      get_reply().truncate(reply_begin);
+      get_reply().write_error(describe_publisher_refusal());
+      discard_attempt();
     }
     if (limits.is_active()) [[unlikely]] {
       if (limits.undo_if_exceeded(request, transaction, get_reply(), reply_begin))

@@ -8,6 +8,9 @@
 
 namespace keelkv::server {
 
+// Returns whether `messages` has an element that is not a keyspace event.
+bool has_published_message(std::span<const Message> messages);
+
 // Runs a client's admitted request in a transaction. It runs the request again on another thread if
 // it is slow, and after a change of its keys if it blocks.
 class RequestRunner : public RequestLifecycle {
@@ -16,6 +19,9 @@ class RequestRunner : public RequestLifecycle {
 
   // Returns whether the last reply is from another thread, which has reserved its memory.
   bool has_finished_slow_request() const { return slow_request_cost_.has_value(); }
+
+  // Returns the error of a script or block that publishes while follows_failed_write() holds.
+  [[gnu::cold]] std::string describe_publisher_refusal() const;
 
   // --- For handlers, in the state kExecuting ---
 

@@ -99,6 +99,30 @@ def test_only_the_pipeline_of_a_redirected_write_publishes_nothing(shared_cluste
     assert [subscriber.read_reply()[2] for _ in range(2)] == ["before", "after"]
 
 
+@pytest.mark.parametrize("library_name, code", [("ioredis", "CLUSTERDOWN"), ("redis-py", "MOVED")])
+@pytest.mark.parametrize("kind", ["script", "slow_script", "block", "script_in_block"])
+def test_publisher_behind_a_redirected_write_is_refused_as_a_whole(
+    shared_cluster, connect, tag, kind, library_name, code
+):
+    subscriber, publisher = connect(), connect()
+    subscriber.execute("SUBSCRIBE", tag)
+    publisher.execute("CLIENT", "SETINFO", "LIB-NAME", library_name)
+    script = "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', KEYS[1], 'changed')"
+    commands = {
+        "script": [("EVAL", script, 1, tag)],
+        "slow_script": [("EVAL", script + " for index = 1, 3000000 do end", 1, tag)],
+        "block": [("MULTI",), ("INCR", tag), ("PUBLISH", tag, "changed"), ("EXEC",)],
+        "script_in_block": [("MULTI",), ("EVAL", script, 1, tag), ("EXEC",)],
+    }[kind]
+    redirected_write = ("SET", shared_cluster.find_key_in_shard(1), "value")
+    script_without_message = ("EVAL", "return redis.call('INCRBY', KEYS[1], 10)", 1, tag)
+    replies = publisher.execute_pipeline([redirected_write, *commands, script_without_message])
+    assert replies[-1] == 10 and replies[-2].code == code
+    replies = publisher.execute_pipeline([*commands, ("PUBLISH", tag, "end"), ("GET", tag)])
+    assert replies[-1] == "11"
+    assert [subscriber.read_reply()[2] for _ in range(2)] == ["changed", "end"]
+
+
 def test_message_reaches_subscribers_on_every_port(shared_cluster, connect, client):
     shards = shared_cluster.get_status()["shards"]
     copies = [copy for shard in shards for copy in [shard["primary"], *shard["replicas"]]]

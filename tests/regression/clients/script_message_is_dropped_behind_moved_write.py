@@ -5,29 +5,12 @@
 2. If the script succeeds, the subscriber must get its message. The client resends only the write.
 """
 
-from regression.clients.client_helpers import PushConnection, check_reply, send_pipeline
-from regression.scenario import IS_CONTROL, Connection, ErrorReply, HealthyCluster, run_main
-
-KNOWN_ISSUE = "a script behind a failed write loses its messages without an error"
-SETTINGS = ["--set", "log.lease_duration=5s", "--set", "server.write_timeout=20s"]
-SCRIPT = "redis.call('INCR', KEYS[1]) return redis.call('PUBLISH', 'news', 'changed')"
+from regression.clients.publishing_script import run_script_behind_moved_write
+from regression.scenario import run_main
 
 
 def main():
-    with HealthyCluster(2, "--workers", 1, *SETTINGS) as cluster:
-        address = cluster.get_primary()["address"]
-        subscriber, client = PushConnection(address), Connection(address, 30)
-        subscriber.send("SUBSCRIBE", "news")
-        check_reply(subscriber.get_push(), ["subscribe", "news", 1])
-        # The first shard owns "b", and the second "a".
-        commands = [*([] if IS_CONTROL else [("SET", "a", 1)]), ("EVAL", SCRIPT, 1, "b")]
-        send_pipeline(client, *commands)
-        replies = [client.receive() for _ in commands]
-        message = subscriber.get_push(3)
-        return (
-            message is not None or isinstance(replies[-1], ErrorReply),
-            f"expected a message or an error; got the message {message} and the replies {replies}",
-        )
+    return run_script_behind_moved_write(lambda cluster: cluster.get_primary()["address"])
 
 
 run_main(main)
