@@ -110,3 +110,5 @@ At commit 3cb5e7e, seed 104662 found [an outage](excluded-member-blocked-forced-
 
 After the rules for [drift](drifted-member.md) and [resumed sites](resumed-site.md), the same rows ran with 2,000 seeds of `SuspensionFaults.ResumedSiteLosesNoCommit` as a tenth.
 All 22,000 seeds passed each time: from 200000 at e1e6af8, from 300000 at 3dabea7, and from 400000 at 075c88d.
+
+With the [rule for stalled holders](election-outlasts-stalled-holder.md), the 22,000 seeds from 500000 passed. Those from 600000 found [two mistakes](observed-crash-hides-revert.md) in a later change, and those from 700000 passed after their repair.
