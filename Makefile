@@ -40,6 +40,8 @@ test: build-tests
 
 soak: build-tests
 	$(PYTHON) -m pytest -m soak tests
+	$(PYTHON) -m pytest --use-disk -m prefers_memory tests/fault
+	$(PYTHON) -m pytest --use-disk -m "not soak" tests/integration tests/clients
 
 # Each run enables a deliberate bug on real processes, and passes only if a checker reports it.
 test-bugs: build-tests

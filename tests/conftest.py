@@ -22,6 +22,7 @@ KEPT_SUFFIXES = (".log", ".toml", ".jsonl")
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--use-disk", action="store_true", help="start_cluster never uses tmpfs")
     parser.addoption(
         "--site-clients", action="store_true", help="add site clients to every checked load"
     )
@@ -65,6 +66,8 @@ def should_use_memory(test: pytest.Item) -> bool:
 
     Only fault tests and soak tests, which expect such errors, use the disk by default.
     """
+    if test.config.getoption("--use-disk"):
+        return False
     expects_errors = test.path.parent.name == "fault" or test.get_closest_marker("soak")
     return not expects_errors or test.get_closest_marker("prefers_memory") is not None
 

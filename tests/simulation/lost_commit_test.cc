@@ -62,6 +62,16 @@ class LostCommit : public MutatedLogScenario {
     get_log_node(kSiteB).restore_machine(image);
   }
 
+  void start_holder_with_slow_promise() {
+    leave_last_commit_on_running_member();
+    get_log_node(kSiteA).kill();
+    for (const auto& node : cluster_->get_log_nodes()) node->start();
+    run_for(1s);
+    get_log_node(kSiteA).stall_disk_for(950ms);
+    restart_data_nodes();
+    run_for(3s);
+  }
+
   // Gives log-a1 and log-b1 a far higher epoch than that of log-c1, which is down.
   void skip_epochs() {
     for (int count = 0; count < 8; ++count) {
@@ -349,13 +359,19 @@ TEST_P(LostCommit, FirstElectionWaitsForSlowPromise) {
   start_with_bug("bug_elect_without_slow_member");
   scope_.enable_bug("bug_ignore_unobserved_records");
   hide_restarts();
-  leave_last_commit_on_running_member();
-  get_log_node(kSiteA).kill();
-  for (const auto& node : cluster_->get_log_nodes()) node->start();
-  run_for(1s);
-  get_log_node(kSiteA).stall_disk_for(950ms);
-  restart_data_nodes();
-  run_for(3s);
+  start_holder_with_slow_promise();
+}
+
+using LostCommitWithAllRules = LostCommit;
+
+TEST_F(LostCommitWithAllRules, FirstElectionWaitsForLogNodeThatKnowsLaterMembers) {
+  start({.log_nodes_per_site = 2}, {.mean_write_interval = 1ms});
+  start_former_members_during_pause(500ms);
+}
+
+TEST_F(LostCommitWithAllRules, FirstElectionWaitsForSlowPromise) {
+  start({}, {.mean_write_interval = 1ms});
+  start_holder_with_slow_promise();
 }
 
 // The restarted members resume their leases, so the new copy sees the dead leader as a live one.
