@@ -206,3 +206,30 @@ An independent model reviewer read every removed or changed line in `tests` and 
 | Five scripts only lose their expected-failure marks, and several setups move to shared modules | No | Stricter; as strict | The moved steps and limits are the same. |
 | A simulated copy downloads no corrupt snapshot | No | As strict | Only new tests corrupt one. |
 | The search for three deliberate bugs begins at the seed that last exposed each, and wraps around | No, but slow under sanitizers | As strict | It tries the same seeds in another order, and still fails if none exposes the bug. |
+
+## 68a0d08, and the edits after 8784be6
+
+An independent model reviewer read every removed or changed line in `tests`, up to e4706c2. No file of `spec` changed. The verdicts are model-labelled.
+
+| Edit | Was the old test wrong? | Verdict | Reason or action |
+|---|---|---|---|
+| Most clusters of pytest's fixtures [run on tmpfs](disk-stalls-in-tests.md) | They depended on a shared disk | The same assertions, **weaker on the write path, partly restored** | tmpfs refuses `RWF_NOWAIT`, so a thread makes every journal write, and no sync is slow. The fault tests keep their faults, which come from pauses, crash points, injected delays and `max_disk_size`. `make soak` repeats them, and the integration and client tests, with `--use-disk`; only one was run that way. `make test` still covers the asynchronous journal, but no longer with full disks or a rolling upgrade. |
+| Regression scripts outside `log` run on tmpfs | The same | As strict in a sample, weaker on the write path | See below. |
+| Two `LostCommit.FirstElectionWaits*` scenarios disable a newer rule, also in their correct runs | That rule hides their deliberate bugs | **Weaker, restored** | `LostCommitWithAllRules` runs both with the released rules. |
+| `ElectionWaitsForHolderThatStopsAfterItsFirstStatus` does the same | The same | As strict for its rule, weaker for the combination | Not restored. |
+| `unfinalized_scan.py` restarts a scan after `invalid cursor` | It required more than its docstring | As strict on keys, **weaker on errors** | The scan on a rolled-back node used to succeed, and now gets [a needless error](hash-seed-after-password-change.md), which the manual allows. |
+| The log scripts resend a `SET`, `GET`, `ACL` or checked `cluster` command of unknown outcome, and wait up to 60 s for a primary | A stall failed their setups | As strict on data, weaker on stray errors | No missing key is read again. A resent read at first had five times its deadline; it now shares one. |
+| `drifted_member_blocks_election` repeats a failure up to twice if data-c1 lost log-c1 | That run shows the known issue instead | Slightly weaker | It retries a verdict, but only on that evidence, and three such runs fail. |
+| `removed_shard_discards_left_out_writes` polls for 30 s more | It had a fixed sleep | As strict on data, weaker on timing | No time is promised. |
+| `frozen_snapshot_upload_*`, `corrupt_uncommitted_tail_*` and `noloop_misses_expiry_*` repeat a setup that missed its trigger; others wait for conditions or pause through `local pause` | Their setups could fail | As strict | No verdict is retried. |
+| `test_finalization_needs_every_process_*` restarts the log nodes, and polls the finalization | Yes: it asserted [a bug](finalization-ignores-second-backup.md) | Stricter on the refusal | Any refusal is retried afterwards. |
+| The diverged last copy skips records only until its rebuild | Yes: no fix could pass with a copy that always skips | As strict | The unfinalized case still fails, so the setup diverges. |
+| `reused_shard_id_*` polls for 30 s instead of 8, and the permuted list has the default timeout | They were expected failures | Stricter | They add the quarantined keys, and long elements. Six other scripts lose their marks. |
+| `member_resumes_with_advanced_clock` waits 60 s, and `stock_client_applies_increment_twice` pauses the gateway first | They could miss their bugs | Stricter | |
+| The test of mixed releases always runs `failover`; the concurrent stores gain a case; searches for deliberate bugs start at other seeds | No | As strict | |
+| `test_copy_with_later_commit_blocks_election` accepts a recovering log-c1 as reached | Outdated by a newer rule | The same assertions, slightly weaker | In such a run, the newer rule can block the election instead of the tested one. |
+| 68a0d08 moves three setups to shared functions, and one waits until the map's log is reported lost | That setup could fail | As strict | Its expected failure for a large removal may pass, so it cannot report a fix. |
+
+34 scripts were run against 0.3.0, most of them once. 27 on tmpfs still report their bugs, among them an unreadable sector, full disks, an uncommitted write, overload and peaks of memory. So do three edited log scripts.
+Four pass on tmpfs and on the disk alike: `script_invalidation_shows_uncommitted_value`, `large_deletion_is_refused_on_full_disks`, `watch_ignored_by_block_that_waited_for_its_turn` and
+`reshard_of_full_cluster_crashes_data_nodes`. They were not run against the later commits that had their bugs.
