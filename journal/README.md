@@ -275,6 +275,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [observed-crash-hides-revert.md](observed-crash-hides-revert.md): A copy trusted a reverted member because it had seen the other holder crash.
 - [outgoing-connection-takes-port.md](outgoing-connection-takes-port.md): An outgoing connection keeps a node from listening (open for other programs).
 - [overload-outruns-refusals.md](overload-outruns-refusals.md): Sustained overload outran the refusals and the snapshots.
+- [own-cluster-taken-for-another.md](own-cluster-taken-for-another.md): A data node took its own cluster for another, and exited.
 - [own-script-write-invalidated-late.md](own-script-write-invalidated-late.md): A connection's own script write was invalidated after its reply.
 - [partial-transaction-at-limit.md](partial-transaction-at-limit.md): A transaction with a script applied in part at a limit.
 - [password-behind-token.md](password-behind-token.md): A refused IDEMPOTENT showed a password.

@@ -183,10 +183,12 @@ MonotonicTime MemberTracker::identify_cluster(MonotonicTime now) {
 }
 
 bool MemberTracker::has_misidentified_cluster() const {
+  // A status of the own cluster is withheld too, if it arrived before the map supplied the ID.
+  const auto is_other_quorum = [this](const auto& entry) {
+    return entry.first != context_.get_cluster_id() && entry.second.size() >= kQuorumSize;
+  };
   return !own_cluster_sites_.empty() && own_cluster_sites_.size() < kQuorumSize &&
-         std::ranges::any_of(
-             list_withheld_sites(),
-             [](const auto& entry) { return entry.second.size() >= kQuorumSize; });
+         std::ranges::any_of(list_withheld_sites(), is_other_quorum);
 }
 
 std::map<std::string, std::set<std::string>> MemberTracker::list_withheld_sites() const {

@@ -1,0 +1,46 @@
+#include "log/client/member_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "log/client/lease_table.h"
+
+namespace keelkv::log {
+namespace {
+
+// A connection's ID is the port of its node.
+class FakeEnvironment final : public Environment {
+ public:
+  MonotonicTime get_time() const override { return {}; }
+  UnixMilliseconds get_unix_time() const override { return 0; }
+  ConnectionId connect(const NodeAddress& node) override { return node.port; }
+  std::uint64_t count_unanswered_attempts(ConnectionId /*connection*/) const override { return 0; }
+  void disconnect(ConnectionId /*connection*/) override {}
+  void send(ConnectionId /*connection*/, std::string_view /*head*/,
+            std::string_view /*payload*/) override {}
+  std::size_t get_queued_bytes(ConnectionId /*connection*/) const override { return 0; }
+  void request_poll() override {}
+};
+
+TEST(MemberTracker, ComparesStatusesThatPrecedeClusterIdWithThatId) {
+  for (const std::string majority_id : {"own", "other"}) {
+    FakeEnvironment environment;
+    LeaseTable lease_table;
+    ClientContext context({}, environment, lease_table, /*random_seed=*/1);
+    MemberTracker tracker(
+        context, /*shard_id=*/0,
+        {{"log-a1", "a", "host", 1}, {"log-b1", "b", "host", 2}, {"log-c1", "c", "host", 3}});
+    tracker.update();
+    LogStatus status;
+    status.exists = true;
+    status.cluster_id = majority_id;
+    tracker.record_status(1, status);
+    tracker.record_status(2, status);
+    context.set_cluster_id("own");
+    status.cluster_id = "own";
+    tracker.record_status(3, status);
+    EXPECT_EQ(tracker.has_misidentified_cluster(), majority_id != "own");
+  }
+}
+
+}  // namespace
+}  // namespace keelkv::log
