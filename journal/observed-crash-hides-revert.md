@@ -10,7 +10,8 @@ Found by an independent model tester of the [fix for a stalled holder](election-
 
 **Failed attempts.** New simulator seeds found two mistakes in the first version. It sent the watches without a clock check, so a suspended leader passed on its outdated time (`SuspensionFaults` seed 619346).
 It also distrusted a member that had connected before the holder's last answer, which the recorded log ends already cover (`ToleratedFaults` seed 604948).
+A second model tester showed that it stopped every shard when the first of two failed sites returned. A member that the last status excludes is now exempt (`log/returning_site_stays_recovering`).
 
 **Tests.** `LostCommit.ObservedStopOfHolderVerifiesNoSilentMember`, with a deliberate bug, and `log/observed_crash_of_holder_hides_revert`.
 
-**Cost.** If one log process stops while another is silent or unobserved, and that one then restarts, the shard waits for the first or for `force-recover`.
+**Cost.** If one log process stops while another is silent or unobserved but not yet excluded, and that one then restarts, the shard waits for the first or for `force-recover`.

@@ -538,8 +538,15 @@ MemberReports MemberTracker::get_checked_reports() const {
 // observation of the other members that has outlasted it covers that commit.
 bool MemberTracker::has_unobserved_last_commits(const Peer& peer) const {
   if (std::ranges::count(get_reports(), nullptr) > 1) return false;  // No election is possible.
+  const std::optional<LogStatus>& last_status = peer.previous_status;
   return std::ranges::any_of(*membership_, [&](const Member& member) {
     const Peer* other = find_peer(member.node.name);
+    // An excluded member shares no commit, and `peer` would have reported its readmission.
+    if (last_status && last_status->state.exclusion &&
+        last_status->state.promised_epoch == last_status->state.followed_epoch &&
+        last_status->state.exclusion->excludes(&member - membership_->data())) {
+      return false;
+    }
     // Peer::unobserved_end covers a member that had connected before the last answer of `peer`.
     return other != nullptr && other->status && !is_observed(*other) &&
            other->connection_time > peer.reading.request_time &&
