@@ -270,6 +270,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [migration-source-history.md](migration-source-history.md): The import misjudged a restarted or reshaped source.
 - [migration-split-transactions.md](migration-split-transactions.md): KeelKV showed half of a transaction of the source.
 - [node-redis-discovery-hangs.md](node-redis-discovery-hangs.md): node-redis waited without a limit for a crashed node.
+- [node-redis-drops-removed-shard.md](node-redis-drops-removed-shard.md): node-redis fails a request to a shard that is being removed (open).
 - [node-redis-loses-shard-channel.md](node-redis-loses-shard-channel.md): node-redis loses a moved shard channel (open).
 - [noloop-hides-expiry.md](noloop-hides-expiry.md): Bug: NOLOOP hid an expiry that the client's own request had met.
 - [observed-crash-hides-revert.md](observed-crash-hides-revert.md): A copy trusted a reverted member because it had seen the other holder crash.

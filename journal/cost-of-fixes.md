@@ -4,7 +4,7 @@ Each bug's entry has its own cost, which is mostly availability after several fa
 
 ## Method
 
-Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13 and 8f3d341, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
+Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13, 8f3d341 and b2da982, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
 
 ```sh
 export PYTHONPATH=tests:bench
@@ -58,6 +58,18 @@ The third series includes the fixes of forced recovery, revocation, key counts a
 | Quorum reads: read p50 (ms) | 3.2, 3.0, 2.9 | 3.3, 3.0, 3.0 |
 | Quorum reads: read p99 (ms) | 696.3, 4.9, 4.7 | 6.6, 5.0, 5.4 |
 | Write outage after a site goes silent (ms) | 155, 153, 144 | 147, 152, 161 |
+
+The fourth series includes a digest in every change, and the wait for a stalled holder. The first run of each version had 3 to 5 cores of steal.
+
+| Measure | 0.3.0 | b2da982 |
+|---|---|---|
+| Write p99 (ms) | 30.9, 3.9, 4.4 | 21.2, 4.2, 4.3 |
+| Read p99 (ms) | 30.2, 3.7, 4.1 | 20.7, 3.9, 4.0 |
+| Read p50 (ms) | 7.9, 2.1, 2.2 | 4.6, 2.2, 2.2 |
+| Server cores | 11.3, 13.8, 14.4 | 12.0, 14.2, 14.2 |
+| Quorum reads: read p50 (ms) | 10.8, 2.9, 3.0 | 6.9, 2.9, 2.9 |
+| Quorum reads: read p99 (ms) | 167.8, 4.4, 4.4 | 74.5, 4.3, 4.2 |
+| Write outage after a site goes silent (ms) | 161, 149, 151 | 149, 136, 143 |
 
 This load has no replica reads and no `PUBLISH`, so their new [round trip to a log node](resumed-node-serves-deleted-user.md) is not in these figures.
 

@@ -14,3 +14,8 @@ and the roles and the state of a source cluster. No limit, workload or assertion
 three after the controller had moved a [slow primary](../docs/operators/operations.md#a-slow-primary) as documented, and one whose `FLUSHALL` of all shards took over 250 ms.
 
 **Not reproduced.** `topology/site_client_loops_on_reused_port` passed 22 runs with stalls of about 2 s. Shorter ones showed [a bug of `cluster init`](own-cluster-taken-for-another.md), which may have caused its one failed setup.
+
+**Later failures.** Repeated runs of all scripts on a busy machine failed two more setups.
+`clients/redis_py_pipeline_resends_with_documented_settings` looked up the primary during the 2 ms of a handover, so `get_primary` now waits in every script.
+`clients/script_invalidation_shows_uncommitted_value` met the [cost of a later fix](observed-crash-hides-revert.md): its pause lasted until the copies closed their connections, and the shard then waited for the third member.
+A pause that is 1.5 s longer reproduced that in 4 of 4 runs. The script now forces the recovery in that case, and still requires that the write never committed.

@@ -205,8 +205,13 @@ class Cluster:
     def get_nodes(self, **attributes):
         return [node for node in self.get_status()["nodes"] if attributes.items() <= node.items()]
 
+    def get_shard(self, shard_index=0):
+        shards = self.get_status()["shards"]
+        return shards[shard_index] if shard_index < len(shards) else {}
+
     def get_primary(self, shard_index=0):
-        return self.get_status()["shards"][shard_index]["primary"]
+        """Waits for the end of an election or handover."""
+        return wait_until(lambda: self.get_shard(shard_index).get("primary"), 60, "a primary")
 
     def get_addresses(self, shard_index=0):
         shard = self.get_status()["shards"][shard_index]

@@ -10,7 +10,15 @@
 import time
 
 from regression.clients.client_helpers import PushConnection, check_reply
-from regression.scenario import IS_CONTROL, Connection, HealthyCluster, Router, run_main
+from regression.scenario import (
+    IS_CONTROL,
+    Connection,
+    ErrorReply,
+    HealthyCluster,
+    Router,
+    run_keelkv,
+    run_main,
+)
 
 SCRIPT = "return redis.call('INCR', '{p}:score:' .. redis.call('GET', KEYS[1]))"
 
@@ -34,7 +42,12 @@ def main():
         time.sleep(0.5)
         for name in remote_names:
             cluster.run_local("start", name)
-        check_reply(Router(addresses).call("GET", "{p}:pointer", deadline_s=40), "committed")
+        router = Router(addresses)
+        if isinstance(router.call("GET", "{p}:pointer", deadline_s=10), ErrorReply):
+            # The copies have lost their connections during the pause, so they trust no restart.
+            address = ",".join(addresses[1:])
+            run_keelkv("cluster", "force-recover", "--address", address, "--accept-data-loss")
+        check_reply(router.call("GET", "{p}:pointer", deadline_s=40), "committed")
         return (
             "uncommitted" not in str(push),
             f"expected no push with the value of a write that never committed; got {push}",

@@ -55,14 +55,6 @@ class LogCluster(HealthyCluster):
         mappings = Path(f"/proc/{self.get_node(name)['pid']}/maps").read_text()
         return Path(re.findall(r"/dev/shm/keelkv-restart-proof\S+", mappings)[0])
 
-    def get_shard(self, shard_index=0):
-        shards = self.get_status()["shards"]
-        return shards[shard_index] if shard_index < len(shards) else {}
-
-    def get_primary(self, shard_index=0):
-        """Waits for an election that a stall has caused."""
-        return wait_until(lambda: self.get_shard(shard_index).get("primary"), 60, "a primary")
-
     def move_primary(self, name):
         def request_failover():
             if self.get_primary()["node"] == name:

@@ -59,7 +59,8 @@ def main():
         reshard.kill()
         reshard.communicate()
         if tagged_keys := [key for key in keys if key.startswith("{a}")]:
-            assert client.call("{a}", "DEL", *tagged_keys) == len(tagged_keys)
+            reply = client.call("{a}", "DEL", *tagged_keys)
+            assert reply == len(tagged_keys), reply
         exit_code = cluster.run_command("reshard", "--shards", 2, "--timeout", 120, check=False)[0]
         return (
             peak_mib <= 1.1 * MAX_MEMORY_MIB and not replies["OOM"] and exit_code == 0,
