@@ -250,6 +250,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [keyless-commands-miss-slot-moves.md](keyless-commands-miss-slot-moves.md): DBSIZE, SCAN and FLUSHALL missed slot moves without an error.
 - [keyless-script-on-replica.md](keyless-script-on-replica.md): Bug: a script without declared keys read stale keys on a replica.
 - [killed-import-leaves-keys.md](killed-import-leaves-keys.md): A killed import left temporary keys for good.
+- [large-del-during-waiting-move.md](large-del-during-waiting-move.md): A DEL of thousands of keys can get OOM (open).
 - [large-removals-misjudge-memory.md](large-removals-misjudge-memory.md): Large removals made other writes fail, or exceeded the memory limit.
 - [large-slot-move-exceeds-memory.md](large-slot-move-exceeds-memory.md): The move of a large slot exceeded `max_memory`.
 - [large-write-cancelled-by-reset.md](large-write-cancelled-by-reset.md): Bug: a reset connection cancelled a large write on a site address.
