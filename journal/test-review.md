@@ -233,3 +233,13 @@ An independent model reviewer read every removed or changed line in `tests`, up 
 34 scripts were run against 0.3.0, most of them once. 27 on tmpfs still report their bugs, among them an unreadable sector, full disks, an uncommitted write, overload and peaks of memory. So do three edited log scripts.
 Four pass on tmpfs and on the disk alike: `script_invalidation_shows_uncommitted_value`, `large_deletion_is_refused_on_full_disks`, `watch_ignored_by_block_that_waited_for_its_turn` and
 `reshard_of_full_cluster_crashes_data_nodes`. They were not run against the later commits that had their bugs.
+
+## The edits of 2ff24d6 and c1132f2
+
+A model that wrote neither of them read them.
+
+| Edit | Verdict | Reason or action |
+|---|---|---|
+| `get_primary` waits for a primary | As strict | No script relies on its absence. |
+| `clients/script_invalidation_shows_uncommitted_value` may force a recovery | Same assertion, weaker setup | It required a recovery without the operator. It now forces one only if the status names the documented wait. |
+| `topology/move_of_large_slot_exceeds_max_memory` deletes in batches | Weaker | Its workload changed after a failure that is [an open bug](large-del-during-waiting-move.md). An expected failure has the original workload, and accepts only the `OOM` of its `DEL`. |

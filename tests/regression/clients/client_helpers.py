@@ -110,7 +110,7 @@ def hand_over_shard(cluster, node_name, shard_index=0):
             node_name,
         )
         wait_until(
-            lambda: (cluster.get_primary(shard_index) or {}).get("node") == node_name,
+            lambda: (cluster.get_shard(shard_index).get("primary") or {}).get("node") == node_name,
             20,
             "the handover",
         )

@@ -4,6 +4,7 @@
 2. Tracking client B runs a script that reads the pointer and writes the key that it names.
    In the control, B tracks with NOLOOP.
 3. Kill the primary and all log nodes, and start the two paused ones, which lack both writes.
+   Force the recovery if the status says that the shard waits for the third.
 4. Expected: B has received no push with "uncommitted", a value that the log never committed.
 """
 
@@ -45,6 +46,8 @@ def main():
         router = Router(addresses)
         if isinstance(router.call("GET", "{p}:pointer", deadline_s=10), ErrorReply):
             # The copies have lost their connections during the pause, so they trust no restart.
+            problems = cluster.get_status()["problems"]
+            assert "nothing proves that the log" in str(problems), problems
             address = ",".join(addresses[1:])
             run_keelkv("cluster", "force-recover", "--address", address, "--accept-data-loss")
         check_reply(router.call("GET", "{p}:pointer", deadline_s=40), "committed")

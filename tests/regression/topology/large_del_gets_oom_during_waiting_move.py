@@ -8,7 +8,9 @@ IS_RACE_DEPENDENT = True
 
 
 def main():
-    return check_large_slot_move(keys_per_deletion=12_000)
+    promise_holds, description = check_large_slot_move(keys_per_deletion=12_000)
+    assert promise_holds or description.startswith("expected DEL"), description
+    return promise_holds, description
 
 
 run_main(main)
