@@ -24,5 +24,11 @@ The error after `MOVED` is `CLUSTERDOWN`: a script that followed another slot's 
 node-redis reported 541 such errors in that run, so it gets the `MOVED`: it routes a resend by its key.
 So does redis-py, whose asyncio pipeline may repeat successful writes after `CLUSTERDOWN`.
 
-**What remains.** The primary does not know of a failure that a gateway has seen, so a forwarded script still loses its messages (`forwarded_script_message_is_dropped.py`, an expected failure), as does a block that was forwarded before the failure.
-A flag in the forwarded request would let the primary undo the script. That has not been tried.
+**Forwarded requests.** The primary did not know of a failure that a gateway had seen, so a forwarded script or block was applied, and the gateway dropped its messages.
+The gateway now names each request behind a failure to the primary, also on a new stream, and the primary undoes one that publishes.
+That report comes too late for a write that the primary itself refuses, so the primary applies the rule until the gateway acknowledges that reply.
+
+Such a refusal does not count as another failed write. The gateway learns of it a round trip later, so each refusal would refuse the requests in flight, without end on a busy connection.
+The tests are `forwarded_script_message_is_dropped.py` and `forwarded_publisher_is_applied_without_message.py`. The cost is one new item type, which only a primary that supports cluster version 3 gets.
+
+**What remains.** A request that has executed before the earlier write fails, which takes a fault, cannot be refused. Neither can one on a primary of 0.3.0. Their messages are dropped, as the promise requires.

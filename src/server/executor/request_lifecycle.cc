@@ -78,9 +78,28 @@ std::string RequestLifecycle::encode_resolved_request() const {
   return bytes;
 }
 
+// A client that follows the MOVED of another slot gets MOVED again. On a shared connection, that
+// would refuse further scripts without end. redis-py and node-redis route a resend by its own key.
+// After CLUSTERDOWN, the first may repeat a pipeline's writes, and the second does not retry.
+std::string RequestLifecycle::describe_publisher_refusal() const {
+  if (forwarded_client_ != nullptr) return std::string(kPublisherRefusalError);
+  const std::string_view library_name = get_info().library_name;
+  if (!publish_refusal_.starts_with("MOVED") || library_name.starts_with("redis-py") ||
+      library_name.starts_with("valkey-py") || library_name.starts_with("node-redis")) {
+    return publish_refusal_;
+  }
+  return "CLUSTERDOWN The request publishes behind a redirected write; nothing was executed";
+}
+
 void RequestLifecycle::handle_error_reply(std::string_view reply) {
-  if (last_command_ != nullptr && last_command_->has_flag(kWriteFlags | kExecutesQueue))
-    record_write_error(reply);
+  if (last_command_ == nullptr || !last_command_->has_flag(kWriteFlags | kExecutesQueue)) return;
+  // Like kPublisherRefusalError, a gateway's own refusal of a block is not another failed write.
+  if (gateway_client_ && last_command_->has_flag(kExecutesQueue) && follows_failed_write() &&
+      reply.substr(1).starts_with(describe_publisher_refusal())) {
+    return;
+  }
+  if (record_write_error(reply) && forwarded_client_ != nullptr && !is_publisher_refusal(reply))
+    forwarded_client_->record_failed_write();
 }
 
 bool RequestLifecycle::record_write_error(std::string_view reply) {

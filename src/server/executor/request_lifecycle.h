@@ -77,8 +77,11 @@ class RequestLifecycle : public ClientEnvironment {
   [[gnu::cold]] bool record_write_error(std::string_view reply);
   // Returns whether the client has sent the current request before it could know of such an error.
   bool follows_failed_write() const {
+    if (forwarded_client_ != nullptr) return forwarded_client_->follows_failed_write();
     return failed_input_end_ != 0 && get_unconsumed_input().first < failed_input_end_;
   }
+  // Returns the error of a script or block that publishes while follows_failed_write() holds.
+  [[gnu::cold]] std::string describe_publisher_refusal() const;
 
   // --- Forwarding ---
 

@@ -13,18 +13,6 @@ bool has_published_message(std::span<const Message> messages) {
       messages, [](const Message& message) { return message.scope != MessageScope::kPort; });
 }
 
-// A client that follows the MOVED of another slot gets MOVED again. On a shared connection, that
-// would refuse further scripts without end. redis-py and node-redis route a resend by its own key.
-// After CLUSTERDOWN, the first may repeat a pipeline's writes, and the second does not retry.
-std::string RequestRunner::describe_publisher_refusal() const {
-  const std::string_view library_name = get_info().library_name;
-  if (!publish_refusal_.starts_with("MOVED") || library_name.starts_with("redis-py") ||
-      library_name.starts_with("valkey-py") || library_name.starts_with("node-redis")) {
-    return publish_refusal_;
-  }
-  return "CLUSTERDOWN The request publishes behind a redirected write; nothing was executed";
-}
-
 void RequestRunner::execute_atomically(const shard::Request& shard_request,
                                        const AtomicRequest& request) {
   if (is_request_slow_ || (request.is_block() && is_inline() && !request.is_repeatable()))

@@ -20,9 +20,6 @@ class RequestRunner : public RequestLifecycle {
   // Returns whether the last reply is from another thread, which has reserved its memory.
   bool has_finished_slow_request() const { return slow_request_cost_.has_value(); }
 
-  // Returns the error of a script or block that publishes while follows_failed_write() holds.
-  [[gnu::cold]] std::string describe_publisher_refusal() const;
-
   // --- For handlers, in the state kExecuting ---
 
   // Executes `request` as one record and writes its reply, unless the state changes.

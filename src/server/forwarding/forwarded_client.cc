@@ -45,6 +45,7 @@ bool ForwardedClient::handle_item(const Item& item) {
     case ItemType::kRequests:
       if (item.value > total_reply_bytes_) return false;
       credited_reply_bytes_ = item.value;
+      acknowledged_end_sequence_ = item.sequence;
       if (!unlogged_replies_.empty()) drop_acknowledged_replies(item.sequence);
       item.payload.empty() ? wake() : executor_->append_input(item.payload);
       return true;
@@ -55,6 +56,10 @@ bool ForwardedClient::handle_item(const Item& item) {
       blocked_sequence_ = 0;
       wake();
       return true;
+    case ItemType::kFollowsFailedWrite:
+      if (item.sequence >= executing_sequence_)
+        sequences_behind_failed_write_.insert(item.sequence);
+      return sequences_behind_failed_write_.size() <= kMaxForwardedRequestCount;
     case ItemType::kUnblock:
       if (item.sequence == executing_sequence_ && executor_->is_blocked()) {
         executor_->unblock(item.payload);
@@ -147,6 +152,9 @@ std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
 
 void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::string_view reply) {
   const SequenceNumber sequence = executing_sequence_++;
+  if (!sequences_behind_failed_write_.empty()) [[unlikely]] {
+    sequences_behind_failed_write_.erase(sequence);
+  }
   if (initial_expiry_count_ && std::exchange(initial_expiry_count_, {}) != find_expiry_count() &&
       !is_cancelled()) [[unlikely]] {
     send_item({ItemType::kExpiry, index_, sequence});

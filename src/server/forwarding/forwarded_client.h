@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,13 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   bool take_framing(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Takes the published messages of the running request out of the port's outbox.
   void take_messages(const shard::Dependency& dependency);
+  // The running request is a write that has failed.
+  void record_failed_write() { failed_end_sequence_ = executing_sequence_ + 1; }
+  // Returns whether the gateway would drop the messages of the running request.
+  bool follows_failed_write() const {
+    return acknowledged_end_sequence_ < failed_end_sequence_ ||
+           sequences_behind_failed_write_.contains(executing_sequence_);
+  }
   // The running request has made `reads` in the state of `lsn`.
   void send_script_reads(const ScriptReads& reads, Lsn lsn);
   // The running request has written its `reply`.
@@ -99,6 +107,11 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   SequenceNumber executing_sequence_ = 0;
   SequenceNumber next_reply_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
+  // The gateway has answered the requests before the first. The second follows the last failed
+  // write.
+  SequenceNumber acknowledged_end_sequence_ = 0;
+  SequenceNumber failed_end_sequence_ = 0;
+  std::set<SequenceNumber> sequences_behind_failed_write_;  // See ItemType::kFollowsFailedWrite.
   std::uint64_t total_reply_bytes_ = 0;
   std::uint64_t credited_reply_bytes_ = 0;
   // This has the sequence number and the reply of each unacknowledged request since the last

@@ -197,8 +197,21 @@ GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::opt
   request.may_write = (flags & kWriteFlags) != 0;
   request.is_muted = client_.get_output().get_mode() != ReplyMode::kOn;
   request.follows_watch = is_primary_watching_;
-  request.follows_failed_write = client_.follows_failed_write();
+  if (client_.follows_failed_write()) [[unlikely]] {
+    forbid_messages(get_next_sequence() - 1);
+  }
   return &request;
+}
+
+void GatewayClient::forbid_messages(SequenceNumber sequence) {
+  requests_[sequence - first_sequence_].follows_failed_write = true;
+  if (is_known_to_primary_ && gateway_.has_version_3_primary())
+    gateway_.send_item({ItemType::kFollowsFailedWrite, index_, sequence});
+}
+
+void GatewayClient::forbid_messages_of_later_requests() {
+  failed_end_sequence_ = std::max(failed_end_sequence_, first_sequence_ + 1);
+  while (failed_end_sequence_ < get_next_sequence()) forbid_messages(failed_end_sequence_++);
 }
 
 void GatewayClient::append_request_bytes(Request& request, std::string_view bytes) {
@@ -310,8 +323,11 @@ void GatewayClient::send_state() {
   std::uint64_t flags = needs_expiry ? kNeedsExpiry : 0;
   if (client_.find_script_reads() != nullptr) flags |= kNeedsScriptReads;
   gateway_.send_item({ItemType::kSessionState, index_, first_sequence_, flags, encode(*state_)});
-  is_known_to_primary_ = true;
   must_send_state_ = false;
+  if (std::exchange(is_known_to_primary_, true)) return;
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (requests_[index].follows_failed_write) forbid_messages(first_sequence_ + index);
+  }
 }
 
 void GatewayClient::send_requests(std::size_t byte_count) {
@@ -510,9 +526,14 @@ void GatewayClient::release_durable_replies() {
 void GatewayClient::answer_first_request(std::string_view reply, std::size_t moved_bytes) {
   const Request& request = requests_[0];
   bool has_unknown_writes = false;
+  std::string refusal;
   if (reply.starts_with('-')) [[unlikely]] {
-    if (request.may_write && client_.record_write_error(reply))
-      failed_end_sequence_ = get_next_sequence();
+    if (request.follows_failed_write && is_publisher_refusal(reply)) {
+      resp::ReplyWriter(refusal).write_error(client_.describe_publisher_refusal());
+      reply = refusal;
+    } else if (request.may_write && client_.record_write_error(reply)) {
+      forbid_messages_of_later_requests();
+    }
   } else if (request.has_tracked_script &&
              !(gateway_.is_active() && gateway_.has_version_3_primary())) [[unlikely]] {
     // Neither the log nor a primary of release 0.3 tells which keys the script has used.
@@ -535,8 +556,7 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
   }
   if (!messages_.empty() && messages_.begin()->first == first_sequence_) [[unlikely]] {
     PortExecutor& port = client_.get_port_executor();
-    if (request.follows_failed_write || first_sequence_ < failed_end_sequence_)
-      messages_.begin()->second.clear();
+    if (request.follows_failed_write) messages_.begin()->second.clear();
     for (Message& message : messages_.begin()->second)
       port.get_outbox().add_message(std::move(message));
     port.publish_messages({});

@@ -30,6 +30,16 @@ inline constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxLoggedReplyBytes = kMiB;
 inline constexpr std::size_t kMaxLoggedReplyBytesOnFullDisks = 256;
 
+// A primary gives this error to a request that it has undone for publishing behind a failed write.
+// It does not count as another failed write: on a connection that always has a publishing request
+// in flight, each refusal would cause the next.
+inline constexpr std::string_view kPublisherRefusalError =
+    "CLUSTERDOWN The request publishes behind a failed write; nothing was executed";
+
+inline bool is_publisher_refusal(std::string_view error_reply) {
+  return error_reply.substr(1).starts_with(kPublisherRefusalError);
+}
+
 // Each comment names the fields of Item that the type uses. The numbers of the types are released,
 // and release 0.3 closes a link on which it receives an unknown one.
 enum class ItemType : std::uint8_t {
@@ -71,6 +81,11 @@ enum class ItemType : std::uint8_t {
   // --- From the primary, to a gateway that has asked for it ---
   kScriptReads,  // `payload` is the ScriptReads of the request `sequence`, as of the LSN `value`.
   kExpiry,       // The request `sequence` has deleted expired keys or fields.
+
+  // --- From the gateway, to a primary that supports ClusterVersion::k3 ---
+  // The request `sequence` follows a failed write. This item precedes each kRequests that
+  // acknowledges the reply to that write.
+  kFollowsFailedWrite,
 };
 
 // Selects the items that a gateway needs for a client's CLIENT TRACKING.

@@ -4,8 +4,6 @@ from regression.clients.client_helpers import get_site_address
 from regression.clients.publishing_script import run_script_behind_moved_write
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "a forwarded script behind a failed write loses its messages without an error"
-
 
 def get_gateway_address(cluster):
     return get_site_address(cluster, "a" if cluster.get_primary()["node"] == "data-b1" else "b")
