@@ -239,6 +239,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [glide-subscriber-on-former-gateway.md](glide-subscriber-on-former-gateway.md): GLIDE's subscriptions paused after a gateway's restart.
 - [growth-at-the-memory-limit.md](growth-at-the-memory-limit.md): Requests without the growth flag passed the memory limit.
 - [hash-seed-after-password-change.md](hash-seed-after-password-change.md): Bug: a password change made scans skip keys.
+- [held-messages-dropped.md](held-messages-dropped.md): A node dropped messages without disconnecting their subscribers.
 - [image-before-first-shard-time.md](image-before-first-shard-time.md): A corrected wall clock hid the revert of a newly started log node.
 - [import-check-ignores-libraries.md](import-check-ignores-libraries.md): The check of an import did not compile its libraries.
 - [import-drops-producer-state.md](import-drops-producer-state.md): An import dropped the IDMP state of a stream.

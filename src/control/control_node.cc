@@ -241,7 +241,7 @@ void ControlNode::handle_broadcast(Broadcast message) {
     return host_.deliver_broadcast(std::move(message.payload));
   }
   constexpr std::size_t kMaxHeldBytes = 16 * kMiB;
-  if (held_broadcast_bytes_ >= kMaxHeldBytes) return;
+  if (held_broadcast_bytes_ >= kMaxHeldBytes) return host_.handle_dropped_broadcast();
   if (held_broadcasts_.empty() || held_broadcasts_.back().accept_time < accept_time)
     confirm_map({}, [](bool) {});
   held_broadcast_bytes_ += sizeof(HeldBroadcast) + message.payload.size();

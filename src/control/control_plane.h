@@ -77,6 +77,9 @@ class DataNodeHost {
 
   // Receives a payload that another data node passed to ControlPlane::broadcast.
   virtual void deliver_broadcast(std::string payload) = 0;
+  // Replaces deliver_broadcast() for a payload that could not be held until the users were
+  // confirmed.
+  virtual void handle_dropped_broadcast() = 0;
 };
 
 // All methods are thread-safe and return without blocking. Callbacks run on the control thread,

@@ -79,6 +79,7 @@ class ClientPort final : public PortExecutor {
   }
   // Without the lease on the users, it drops the message, and the subscribers are closed soon.
   void deliver_message(const Message& message);
+  void close_subscribers() const;
 
   // --- Statistics ---
 
@@ -115,7 +116,6 @@ class ClientPort final : public PortExecutor {
   void run_periodic_work(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
   void free_idle_buffers(MonotonicTime now);
-  void close_subscribers() const;
   void unsubscribe_from_moved_channels();
   void end_redirected_subscriptions();
 

@@ -262,6 +262,10 @@ class DataNode final : public control::DataNodeHost {
     for (Worker* worker : node_.workers) worker->post_messages(shared, payload.size());
   }
 
+  void handle_dropped_broadcast() override {
+    for (Worker* worker : node_.workers) worker->close_subscribers();
+  }
+
   void run_on_port(ShardId shard_id, std::function<void(ClientPort*)> task) {
     Worker* const worker = node_.workers[placement_.find_worker_index(shard_id).value_or(0)];
     worker->post([this, worker, shard_id, task = std::move(task)] {

@@ -203,6 +203,14 @@ void Worker::post_messages(const std::shared_ptr<const std::vector<Message>>& me
   });
 }
 
+void Worker::close_subscribers() {
+  if (!has_subscribers_ || is_subscriber_close_posted_.exchange(true)) return;
+  post([this] {
+    is_subscriber_close_posted_ = false;
+    for (const ClientPort* port : ports_with_subscribers_) port->close_subscribers();
+  });
+}
+
 void Worker::deliver_messages(const std::vector<Message>& messages) const {
   for (ClientPort* port : ports_with_subscribers_) {
     for (const Message& message : messages) port->deliver_message(message);

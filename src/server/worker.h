@@ -39,6 +39,8 @@ class Worker {
   // Thread-safe. Delivers `messages` to this worker's subscribers, or drops them if it lags.
   void post_messages(const std::shared_ptr<const std::vector<Message>>& messages,
                      std::size_t byte_count);
+  // Thread-safe. The subscribers get no message that is posted after this call.
+  void close_subscribers();
 
   // Opens the port, which then listens even without a copy.
   Status open_port(std::uint16_t port_index);
@@ -112,6 +114,7 @@ class Worker {
   std::size_t outgoing_message_bytes_ = 0;
   std::set<ClientPort*> ports_with_subscribers_;
   std::atomic<bool> has_subscribers_ = false;
+  std::atomic<bool> is_subscriber_close_posted_ = false;
   std::atomic<std::size_t> incoming_message_bytes_ = 0;
   std::atomic<std::uint64_t> dropped_message_count_ = 0;
 
