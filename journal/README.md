@@ -260,7 +260,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [late-memory-pressure.md](late-memory-pressure.md): Expansions waited for a measurement to raise the memory pressure.
 - [late-request-of-killed-import.md](late-request-of-killed-import.md): A late request of a killed import overwrote newer writes.
 - [late-token-of-killed-repair.md](late-token-of-killed-repair.md): A killed repair's late request changed a token.
-- [later-pop-overtakes-blocked-client.md](later-pop-overtakes-blocked-client.md): A later pop can overtake a blocked client (open).
+- [later-pop-overtakes-blocked-client.md](later-pop-overtakes-blocked-client.md): A later pop can overtake a blocked client (partly open).
 - [leader-waits-for-unverified-refill.md](leader-waits-for-unverified-refill.md): A leader without a quorum prevented a forced recovery.
 - [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
 - [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.

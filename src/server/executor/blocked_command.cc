@@ -52,9 +52,9 @@ void BlockedCommand::schedule_retry() {
   client_.wake();
 }
 
-BlockedCommand::RetryResult BlockedCommand::retry() {
+BlockedCommand::RetryResult BlockedCommand::retry(std::optional<MonotonicTime> arrival_time) {
   if (client_.is_leaving()) return RetryResult::kNotAttempted;
-  if (client_.is_blocked()) return client_.retry_blocked_command();
+  if (client_.is_blocked()) return client_.retry_blocked_command(arrival_time);
   needs_retry_ = true;
   return RetryResult::kNotAttempted;
 }

@@ -29,8 +29,9 @@ class BlockedCommand {
   bool has_replaced_arguments() const { return has_replaced_arguments_; }
   std::optional<Slot> get_slot() const { return slot_; }
 
-  // Executes the command again. After kFinished, this object no longer exists.
-  RetryResult retry();
+  // Executes the command again. After kFinished, this object no longer exists. `arrival_time` is
+  // that of the TimeWait of the request that has just made a key ready.
+  RetryResult retry(std::optional<MonotonicTime> arrival_time = {});
   // A retry is incomplete if it has to wait, or continues on another thread.
   void record_retry(bool is_complete);
   void schedule_retry();

@@ -38,19 +38,21 @@ void BlockingRegistry::mark_key_ready(std::string_view key) {
   if (!ready_key_set_.contains(key)) ready_key_set_.insert(ready_keys_.emplace_back(key));
 }
 
-void BlockingRegistry::serve_ready_keys(absl::FunctionRef<bool()> has_time) {
+void BlockingRegistry::serve_ready_keys(absl::FunctionRef<bool()> has_time,
+                                        std::optional<MonotonicTime> arrival_time) {
   while (!ready_keys_.empty()) {
     ready_key_set_.erase(ready_keys_.front());
     const std::string key = std::move(ready_keys_.front());
     ready_keys_.pop_front();
     for (const Kind kind : {Kind::kList, Kind::kSortedSet, Kind::kStream, Kind::kStreamGroup}) {
-      serve_waiters(key, kind, has_time);
+      serve_waiters(key, kind, has_time, arrival_time);
     }
   }
 }
 
 void BlockingRegistry::serve_waiters(std::string_view key, Kind kind,
-                                     absl::FunctionRef<bool()> has_time) {
+                                     absl::FunctionRef<bool()> has_time,
+                                     std::optional<MonotonicTime> arrival_time) {
   for (std::uint64_t sequence = 0;;) {
     const auto waiter = waiters_.upper_bound({key, kind, sequence});
     if (waiter == waiters_.end()) return;
@@ -63,7 +65,7 @@ void BlockingRegistry::serve_waiters(std::string_view key, Kind kind,
       waiter->second->schedule_retry();
       continue;
     }
-    const BlockedCommand::RetryResult result = waiter->second->retry();
+    const BlockedCommand::RetryResult result = waiter->second->retry(arrival_time);
     if (result == BlockedCommand::RetryResult::kStillBlocked && kind < Kind::kStream) return;
   }
 }

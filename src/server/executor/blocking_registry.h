@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -44,7 +45,9 @@ class BlockingRegistry {
   bool has_ready_keys() const { return !ready_keys_.empty(); }
 
   // Executes blocked commands again while `has_time` holds, and schedules that for the others.
-  void serve_ready_keys(absl::FunctionRef<bool()> has_time);
+  // See BlockedCommand::retry() for `arrival_time`.
+  void serve_ready_keys(absl::FunctionRef<bool()> has_time,
+                        std::optional<MonotonicTime> arrival_time);
   void schedule_all_retries();
 
   // Returns MonotonicTime::max() if no command has a timeout.
@@ -54,7 +57,8 @@ class BlockingRegistry {
  private:
   using WaiterId = std::tuple<std::string_view, Kind, std::uint64_t>;
 
-  void serve_waiters(std::string_view key, Kind kind, absl::FunctionRef<bool()> has_time);
+  void serve_waiters(std::string_view key, Kind kind, absl::FunctionRef<bool()> has_time,
+                     std::optional<MonotonicTime> arrival_time);
 
   std::deque<std::string> ready_keys_;
   std::set<std::string_view> ready_key_set_;  // Points into `ready_keys_`.

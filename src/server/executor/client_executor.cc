@@ -165,7 +165,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     slow_request_cost_->request_bytes = request_bytes.size();
     recorder.record_cost(*spec, arguments, *std::exchange(slow_request_cost_, {}), get_info());
     if (recorder.has_monitors()) report_to_monitors(*spec, arguments);
-    get_port_executor().serve_blocked_clients();
+    serve_blocked_clients();
     return true;
   }
   if (tracker_ && spec != nullptr) [[unlikely]] {
@@ -202,7 +202,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (recorder.has_monitors() && spec != nullptr) [[unlikely]] {
     report_to_monitors(*spec, arguments);
   }
-  get_port_executor().serve_blocked_clients();
+  serve_blocked_clients();
   return true;
 }
 

@@ -128,10 +128,12 @@ void PortExecutor::run_deferred_work() {
   serve_blocked_clients();
 }
 
-void PortExecutor::serve_ready_keys() {
+void PortExecutor::serve_ready_keys(const shard::TimeWait* time_wait) {
   if (is_offloaded()) return;
   const MonotonicTime deadline = read_clock() + kMaxServingDuration;
-  blocked_commands_.serve_ready_keys([&] { return read_clock() < deadline; });
+  blocked_commands_.serve_ready_keys(
+      [&] { return read_clock() < deadline; },
+      time_wait == nullptr ? std::nullopt : time_wait->find_arrival_time());
 }
 
 const PortExecutor::ScriptStatistics& PortExecutor::get_script_statistics() {

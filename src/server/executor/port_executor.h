@@ -133,9 +133,10 @@ class PortExecutor : private store::KeyObserver {
   void schedule_invalidations() { schedule_deferred_work(); }
   WatchRegistry& get_watches() { return watches_; }
   BlockingRegistry& get_blocked_commands() { return blocked_commands_; }
-  void serve_blocked_clients() {
+  // `time_wait` is null, or belongs to the client whose request has just finished.
+  void serve_blocked_clients(const shard::TimeWait* time_wait = nullptr) {
     if (blocked_commands_.has_ready_keys()) [[unlikely]] {
-      serve_ready_keys();
+      serve_ready_keys(time_wait);
     }
   }
   void schedule_retry_of_blocked_commands();
@@ -201,7 +202,7 @@ class PortExecutor : private store::KeyObserver {
   void on_key_expired(std::string_view name) override;
   void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override;
 
-  void serve_ready_keys();
+  void serve_ready_keys(const shard::TimeWait* time_wait);
   bool is_offloaded() const { return find_shard() != nullptr && find_shard()->is_offloaded(); }
 
   const ExecutorContext context_;

@@ -180,7 +180,8 @@ void RequestRunner::start_blocking(const AtomicRequest& request, std::optional<S
                                                       *std::exchange(blocking_request_, nullptr));
 }
 
-BlockedCommand::RetryResult RequestRunner::retry_blocked_command() {
+BlockedCommand::RetryResult RequestRunner::retry_blocked_command(
+    std::optional<MonotonicTime> arrival_time) {
   state_.enter_state(kExecuting);
   const std::size_t reply_begin = get_reply().get_position();
   forget_arrival_round();
@@ -201,7 +202,16 @@ BlockedCommand::RetryResult RequestRunner::retry_blocked_command() {
   } else if (!users.has_lease(read_clock()) || users.get_confirmed_time() < *min_lease_time) {
     get_reply().write_error(describe_unconfirmed_users(shard_request.slot));
   } else if (admit(shard_request)) {
+    // The command shares the clock samples of the request that woke it. While it waited for its
+    // own, the rest of that pipeline could take its element.
+    shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
+    const bool shares_samples = arrival_time && !time_wait.has_arrival_time() &&
+                                get_port_executor().get_role() == shard::Role::kPrimary;
+    if (shares_samples)
+      time_wait.record_arrival_time(std::max(*arrival_time, get_last_request_time()));
     execute_atomically(shard_request, request);
+    // The requests behind this command may have arrived after those samples.
+    if (shares_samples) time_wait.forget_arrival_time();
   }
   return conclude_retry(reply_begin);
 }
@@ -240,7 +250,7 @@ void RequestRunner::stop_blocking() {
 void RequestRunner::continue_blocked_command() {
   if (!has_due_retry()) return;
   blocked_command_->retry();
-  get_port_executor().serve_blocked_clients();
+  serve_blocked_clients();
 }
 
 void RequestRunner::unblock(std::string_view error) {

@@ -40,7 +40,7 @@ class RequestRunner : public RequestLifecycle {
   bool has_due_retry() const { return is_blocked() && blocked_command_->needs_retry(); }
   // Executes the command again if has_due_retry().
   void continue_blocked_command();
-  BlockedCommand::RetryResult retry_blocked_command();
+  BlockedCommand::RetryResult retry_blocked_command(std::optional<MonotonicTime> arrival_time);
   // Ends the command as if it had timed out, or with `error` if that is not empty.
   void unblock(std::string_view error = {});
   // Ends the blocked command, if any, without a reply.
@@ -48,6 +48,10 @@ class RequestRunner : public RequestLifecycle {
 
  protected:
   void start_blocking(const AtomicRequest& request, std::optional<Slot> slot);
+  // Call this after each request.
+  void serve_blocked_clients() {
+    get_port_executor().serve_blocked_clients(&get_output().get_gate().get_time_wait());
+  }
 
   // The running handler sets this if it wants to block.
   std::unique_ptr<commands::BlockingRequest> blocking_request_;

@@ -9,9 +9,7 @@
 from regression.clients.client_helpers import send_pipeline
 from regression.scenario import IS_CONTROL, Connection, HealthyCluster, run_main, wait_until
 
-KNOWN_ISSUE = "a blocked command that waits for a clock sample does not hold its key"
 SETTINGS = ["--set", "log.lease_duration=5s", "--set", "server.write_timeout=20s"]
-IS_RACE_DEPENDENT = True
 
 
 def main():
