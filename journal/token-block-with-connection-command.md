@@ -12,3 +12,6 @@ Administrative commands such as `CLIENT KILL` stay in the fingerprint of a direc
 **Cost.** The resend gets fresh replies for commands such as `CLIENT ID`. Tokens from before cluster version 3 keep the old rule.
 
 **Test.** `tests/regression/clients/token_block_resent_to_other_address_is_refused.py`.
+
+**What remains.** A block with an administrative command is therefore still refused when it is resent between the two kinds of address. Nothing is executed.
+Leaving those commands out too would make a direct resend repeat `CLIENT KILL`, and a token from a site address has no replies for them. `token_block_with_admin_command_is_refused.py` is an expected failure.
