@@ -213,8 +213,15 @@ class CommandPort::Client {
 
   // Returns whether `reply` is an error.
   bool check_error(const Invocation& invocation, const resp::Reply& reply) {
-    if (!is_error(reply) || reply.text.starts_with("UNCERTAIN")) return is_error(reply);
-    if (!reply.text.starts_with("CLUSTERDOWN") &&
+    if (!is_error(reply)) return false;
+    if (reply.text.starts_with("UNCERTAIN")) {
+      has_uncertain_write_ = true;
+      return true;
+    }
+    const bool is_refused_publisher =
+        has_uncertain_write_ &&
+        reply.text.starts_with("ERR an earlier write of the pipeline may have failed");
+    if (!is_refused_publisher && !reply.text.starts_with("CLUSTERDOWN") &&
         !reply.text.ends_with("because of previous errors.") &&
         !reply.text.contains("disks of the log nodes are full") &&
         !reply.text.contains("its writes undone")) {
@@ -256,6 +263,7 @@ class CommandPort::Client {
   std::optional<server::TestConnection> connection_;
   std::deque<Operation> operations_;
   std::array<std::size_t, kGroupCount> seen_sizes_{};
+  bool has_uncertain_write_ = false;
   std::string consumed_queue_;
 };
 
