@@ -321,6 +321,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
 - [reply-off-sends-queued.md](reply-off-sends-queued.md): CLIENT REPLY OFF sent QUEUED for a subscription command.
+- [resent-block-loses-watch.md](resent-block-loses-watch.md): Stock clients resent a transaction without its WATCH (partly open).
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [reshard-of-full-cluster.md](reshard-of-full-cluster.md): A resharding at max_memory crashed every data node.
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.

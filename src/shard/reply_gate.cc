@@ -149,6 +149,12 @@ void ReplyGate::prepend_to_reply(std::size_t position, std::string_view bytes) {
   }
 }
 
+void ReplyGate::mark_watched_block(std::size_t position) {
+  if (get_held_reply_count() == 0 || marks_.back().end <= position) return;
+  marks_.back().end = std::min(marks_.back().end, buffer_.size());
+  marks_.back().is_watched_block = true;
+}
+
 void ReplyGate::free_if_empty() {
   if (!buffer_.empty() || !marks_.empty()) return;
   buffer_.shrink_to_fit();
@@ -183,6 +189,7 @@ void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string&
   }
   if (mark.is_write)
     reply_waiter_.owner.handle_failed_write(std::string_view(output).substr(reply_begin));
+  if (mark.is_watched_block) reply_waiter_.owner.handle_failed_watched_block(output, reply_begin);
 }
 
 void ReplyGate::move_bytes(std::size_t end, std::string& output) {

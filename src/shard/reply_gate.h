@@ -42,6 +42,10 @@ class ReplyGate {
 
     // The gate has replaced the reply of a write with the error `reply`.
     virtual void handle_failed_write(std::string_view /*reply*/) {}
+    // `output` ends with such an error from `reply_begin` on, for a reply that was passed to
+    // mark_watched_block(). The owner may replace it.
+    virtual void handle_failed_watched_block(std::string& /*output*/, std::size_t /*reply_begin*/) {
+    }
   };
 
   // Takes the replies of a forwarded client, in order.
@@ -72,6 +76,9 @@ class ReplyGate {
   // Inserts `bytes` ahead of the last reply, which begins at `position` of the buffer. If that is
   // gated, they are held and replaced with it.
   void prepend_to_reply(std::size_t position, std::string_view bytes);
+  // The last reply, which begins at `position`, is that of an EXEC after WATCH. The owner may have
+  // replaced it with a shorter one.
+  void mark_watched_block(std::size_t position);
 
   // Declares that all requests so far arrived in `round` or before. Their confirmation can then be
   // sent before they execute. An owner that calls this once must call it for every arrival.
@@ -108,6 +115,7 @@ class ReplyGate {
     ExecutionStamp stamp;
     std::optional<Slot> slot;
     bool is_write = false;
+    bool is_watched_block = false;
   };
 
   struct OwnerWaiter final : CommitTracker::Waiter {

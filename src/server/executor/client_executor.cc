@@ -225,6 +225,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   }
   if (!get_authorization().may_proceed(spec.flags, get_last_request_time()) ||
       spec.has_flag(kExecutesQueue)) [[unlikely]] {
+    if (spec.has_flag(kExecutesQueue)) begin_block();
     if (!require_current_users(spec, arguments)) return false;
   }
   if (get_user() == nullptr || !get_user()->is_unrestricted() || has_subscriptions()) [[unlikely]] {
@@ -356,6 +357,7 @@ bool ClientExecutor::try_shed_request(const CommandSpec* spec, Arguments argumen
   }
   if (tracker_) tracker_->begin_request(*spec, arguments);
   if (is_in_block) {
+    begin_block();
     set_command_queue(nullptr);
     get_watches().clear();
   }

@@ -34,6 +34,9 @@ struct CommandQueue : std::enable_shared_from_this<CommandQueue> {
   std::optional<Slot> slot;
   std::size_t memory_bytes = 0;
   bool has_rejected_command = false;
+  // A command has got QUEUED in place of its refusal. This implies `has_rejected_command`.
+  bool has_hidden_refusal = false;
+  bool has_visible_error = false;
   bool has_several_slots = false;
 };
 

@@ -118,6 +118,57 @@ bool RequestLifecycle::record_write_error(std::string_view reply) {
   return true;
 }
 
+bool RequestLifecycle::may_report_conflict() const {
+  return forwarded_client_ == nullptr && find_command_queue() != nullptr &&
+         !get_watches().is_empty() && (find_command_queue()->flags & kHasToken) == 0;
+}
+
+bool RequestLifecycle::may_hide_refusal(std::string_view reply) const {
+  if (!is_retried_refusal(reply) || !may_report_conflict() ||
+      last_command_->has_flag(kNotQueued | kHasToken)) {
+    return false;
+  }
+  if (!reply.starts_with("-MOVED ") || find_command_queue()->has_hidden_refusal) return true;
+  // The client learns of the redirection from its next WATCH. If that would succeed, because it has
+  // another slot or a replica accepts it, each retry would get a conflict too.
+  const Slot watched_slot = get_key_slot(*get_watches().get_keys().begin());
+  const bool is_replica_watch = is_read_only() && !gateway_client_ && !get_watches().is_invalid() &&
+                                get_router().owns_slot(watched_slot);
+  return !is_replica_watch && reply.starts_with(fmt::format("-MOVED {} ", watched_slot));
+}
+
+void RequestLifecycle::hide_refusal_of_queued_command(std::size_t reply_begin) {
+  if (find_command_queue() == nullptr) return;
+  CommandQueue& queue = get_command_queue();
+  if (queue.has_visible_error || !may_hide_refusal(get_reply().get_bytes_since(reply_begin))) {
+    queue.has_visible_error = true;
+    return;
+  }
+  queue.has_rejected_command = queue.has_hidden_refusal = true;
+  get_reply().truncate(reply_begin);
+  get_reply().write_simple_string("QUEUED");
+}
+
+void RequestLifecycle::begin_block() {
+  is_watched_block_ = may_report_conflict();
+  has_hidden_refusal_ = is_watched_block_ && get_command_queue().has_hidden_refusal;
+}
+
+void RequestLifecycle::finish_watched_block(std::size_t reply_begin) {
+  is_watched_block_ = false;
+  if (has_hidden_refusal_ || is_retried_refusal(get_reply().get_bytes_since(reply_begin))) {
+    get_reply().truncate(reply_begin);
+    get_reply().write_null_array();
+  }
+  get_output().get_gate().mark_watched_block(reply_begin);
+}
+
+void RequestLifecycle::handle_failed_watched_block(std::string& output, std::size_t reply_begin) {
+  if (!is_retried_refusal(std::string_view(output).substr(reply_begin))) return;
+  output.resize(reply_begin);
+  resp::ReplyWriter(output, get_reply().get_protocol()).write_null_array();
+}
+
 void RequestLifecycle::publish_messages(shard::Dependency dependency) {
   const shard::Dependency& last = get_output().get_last_dependency();
   if (dependency.term_id == 0 && !dependency.was_undone) {

@@ -16,6 +16,12 @@
 
 namespace keelkv::server {
 
+// Returns whether stock clients resend a request after `reply`. They resend a block without its
+// WATCH, so a watched block gets the null reply of a conflict instead.
+inline bool is_retried_refusal(std::string_view reply) {
+  return reply.starts_with("-MOVED ") || reply.starts_with("-CLUSTERDOWN ");
+}
+
 // Holds the state of a client's current request (request_state.h). It makes the request wait,
 // refuses it or finishes it, and tells the client's gateway and tracker.
 class RequestLifecycle : public ClientEnvironment {
@@ -144,6 +150,8 @@ class RequestLifecycle : public ClientEnvironment {
   void forget_arrival_round() {
     get_output().get_gate().record_arrival(std::numeric_limits<ReadRound>::max());
   }
+  // Call this before each attempt of EXEC, which clears the watches.
+  void begin_block();
   void finish_request(std::size_t reply_begin);
   void discard_muted_reply(std::size_t reply_begin);
 
@@ -168,11 +176,21 @@ class RequestLifecycle : public ClientEnvironment {
  private:
   // shard::ReplyGate::Owner
   void handle_failed_write(std::string_view reply) final { record_write_error(reply); }
+  void handle_failed_watched_block(std::string& output, std::size_t reply_begin) final;
 
+  // Returns whether a null reply may replace a refusal of the open block. With a token, it would
+  // state that the token is unused. A forwarded client's gateway replaces its refusals.
+  bool may_report_conflict() const;
+  bool may_hide_refusal(std::string_view reply) const;
+  [[gnu::cold]] void hide_refusal_of_queued_command(std::size_t reply_begin);
+  void finish_watched_block(std::size_t reply_begin);
   [[gnu::cold]] void handle_error_reply(std::string_view reply);
   void wait_or_refuse(shard::Admission admission, std::optional<Slot> slot);
 
   std::uint64_t failed_input_end_ = 0;
+  // These two describe the current EXEC.
+  bool is_watched_block_ = false;
+  bool has_hidden_refusal_ = false;
 };
 
 // The request has its reply, unless it has blocked or was delegated.
@@ -186,6 +204,10 @@ inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
   if (const std::string_view reply = get_reply().get_bytes_since(reply_begin);
       reply.starts_with('-')) [[unlikely]] {
     handle_error_reply(reply);
+    hide_refusal_of_queued_command(reply_begin);
+  }
+  if (is_watched_block_) [[unlikely]] {
+    finish_watched_block(reply_begin);
   }
   if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
     discard_muted_reply(reply_begin);

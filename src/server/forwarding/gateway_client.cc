@@ -151,6 +151,7 @@ bool GatewayClient::try_forward_block() {
           is_split ? check_block_permissions(client_, queue->commands) : std::nullopt) {
     client_.get_reply().write_error(*error);
   } else if (Request* request = add_request(queue->flags, queue->slot)) {
+    request->may_report_conflict = request->follows_watch && (queue->flags & kHasToken) == 0;
     append_request_bytes(*request, kMultiRequest);
     for (const QueuedCommand& command : queue->commands) {
       request->has_tracked_script |= is_tracked_script(*command.spec);
@@ -533,6 +534,11 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
       reply = refusal;
     } else if (request.may_write && client_.record_write_error(reply)) {
       forbid_messages_of_later_requests();
+    }
+    if (request.may_report_conflict && is_retried_refusal(reply)) {
+      refusal.clear();
+      resp::ReplyWriter(refusal, client_.get_reply().get_protocol()).write_null_array();
+      reply = refusal;
     }
   } else if (request.has_tracked_script &&
              !(gateway_.is_active() && gateway_.has_version_3_primary())) [[unlikely]] {

@@ -122,6 +122,7 @@ class GatewayClient {
     bool is_repeatable_read = false;
     bool is_muted = false;
     bool follows_watch = false;
+    bool may_report_conflict = false;  // See RequestLifecycle::may_report_conflict().
     bool follows_failed_write = false;
     bool has_record = false;
     bool has_tracked_script = false;

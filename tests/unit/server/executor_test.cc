@@ -138,6 +138,25 @@ TEST_F(ExecutorTest, StoppedRequestLeavesItsTokenUnused) {
   EXPECT_EQ(client_.execute(block).back(), "[DUPLICATE, 1, PONG]");
 }
 
+TEST_F(ExecutorTest, RefusalOfAWatchedBlockBecomesAConflict) {
+  Client held(node_, 3);
+  Client with_token(node_, 4);
+  for (Client* client : {&client_, &other_, &held, &with_token}) client->execute({{"WATCH", "k"}});
+  other_.execute({{"MULTI"}, {"INCR", "k"}});
+  with_token.execute({{"MULTI"}, {"IDEMPOTENT", "k"}});
+  held.send({{"INCR", "{k}2"}, {"MULTI"}, {"GET", "{k}2"}, {"EXEC"}, {"PING"}});
+  node_.copy.session->depose();
+  node_.copy.session->announce_leader("other");
+  node_.copy.advance_time(2s);
+  EXPECT_THAT(held.execute({}), ElementsAre(StartsWith("-"), "OK", "QUEUED", "nil", "PONG"));
+  EXPECT_THAT(other_.execute({{"EXEC"}}), ElementsAre("nil"));
+  EXPECT_THAT(with_token.execute({{"EXEC"}}), ElementsAre(StartsWith("-CLUSTERDOWN")));
+  EXPECT_THAT(client_.execute({{"MULTI"}, {"INCR", "k"}, {"EXEC"}}),
+              ElementsAre("OK", "QUEUED", "nil"));
+  EXPECT_THAT(client_.execute({{"MULTI"}, {"INCR", "k"}, {"EXEC"}}),
+              ElementsAre("OK", StartsWith("-CLUSTERDOWN"), StartsWith("-EXECABORT")));
+}
+
 TEST_F(ExecutorTest, DeposedPrimaryUndoesAndRefusesAFinishedRequest) {
   const std::uint64_t digest = node_.copy.shard.get_database().get_digest();
   client_.send({kSlowIncrement});

@@ -1,0 +1,11 @@
+"""After a slot move, stock clients resend a transaction to the new shard without its WATCH."""
+
+from regression.clients.watching_clients import run_watching_clients
+from regression.scenario import run_main
+
+
+def main():
+    return run_watching_clients(["ioredis", "redis-py"], is_resharding=True)
+
+
+run_main(main)
