@@ -38,4 +38,4 @@ Each script ran once while all syncs stalled, and once while single nodes got SI
 | `member_resumes_with_advanced_clock` | A slow election would have hidden the expected loss | It waits longer for the loss |
 | `drifted_member_blocks_election` | Site c's copy lost its connection, which is the [documented outage](drifted-member.md) | It runs on tmpfs, and starts again if the copy's output shows that |
 
-`wall_clock_step_during_restart_stops_shard` and `clock_jump_during_site_outage_stops_shard` can still reach a [documented outage](two-sites-without-primary.md) if a process stalls for over a second at their trigger.
+`wall_clock_step_during_restart_stops_shard` and `clock_jump_during_site_outage_stops_shard` can still reach a [documented outage](two-sites-without-primary.md) if a process stalls for over a second at their trigger. They run on tmpfs, so that the shared disk causes no such stall.

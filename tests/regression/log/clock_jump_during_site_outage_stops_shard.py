@@ -8,11 +8,12 @@
 import time
 
 from regression.documented.cluster_helpers import Clocks
-from regression.log.log_faults import LogCluster
+from regression.log.log_faults import LogCluster, prefer_memory_file_system
 from regression.scenario import IS_CONTROL, poll_until, run_main
 
 
 def main():
+    prefer_memory_file_system()
     with Clocks() as clocks, LogCluster() as cluster:
         cluster.run_cluster("failover", "--shard", 0, "--to", "data-a1", check=False)
         time.sleep(3)

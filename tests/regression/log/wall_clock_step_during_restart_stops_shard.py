@@ -9,11 +9,12 @@
 import time
 
 from regression.documented.cluster_helpers import Clocks
-from regression.log.log_faults import LogCluster
+from regression.log.log_faults import LogCluster, prefer_memory_file_system
 from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 
 
 def main():
+    prefer_memory_file_system()
     with Clocks() as clocks, LogCluster() as cluster:
         time.sleep(3)
         clocks.set_wall_offset(-5, "log-b1")
