@@ -228,6 +228,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
+- [force-recover-overlooks-silent-member.md](force-recover-overlooks-silent-member.md): `force-recover` found no shard just after a log node had gone silent.
 - [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
 - [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
@@ -335,6 +336,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-includes-later-writes.md](restore-includes-later-writes.md): A restore included later writes with exit status 0.
 - [restore-into-unfinalized-cluster.md](restore-into-unfinalized-cluster.md): A restore into an unfinalized cluster failed after writing keys.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
+- [resumed-member-hides-unsynced-record.md](resumed-member-hides-unsynced-record.md): An election ignored an unsynced record after a member had resumed from a memory image.
 - [resumed-memory-image.md](resumed-memory-image.md): A log process resumed from an old memory image, and voted.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly served a deleted user.
 - [resumed-site.md](resumed-site.md): A whole site resumed from memory images, and elected its old log.

@@ -153,6 +153,30 @@ TEST_P(Suspension, MemberThatResumesFromImageNeedsThirdMember) {
   restart_holder_later();
 }
 
+// The paused leader finds an acknowledgement that log-b1 has forgotten, and one that log-a1 has
+// sent after it has reported its acknowledged end.
+// This is an expected failure. See journal/resumed-member-hides-unsynced-record.md.
+TEST_F(LogScenario, ElectionAfterResumptionWaitsForUnsyncedRecord) {
+  expects_violation_ = true;
+  start();
+  application_->set_workload_running(false);
+  run_for(2s);
+  get_log_node(kSiteB).resume_image_after(3s);
+  run_for(2950ms);
+  for (const std::size_t index : {kSiteB, kSiteC}) get_data_node(index).kill();
+  get_log_node(kSiteA).stall_disk_for(250ms);
+  cluster_->get_network().cut_path("data-a1", "log-c1");
+  application_->set_workload_running(true);
+  run_for(20ms);
+  get_data_node(kSiteA).pause_for(3s);
+  run_for(40ms);
+  for (const std::size_t index : {kSiteB, kSiteC}) get_data_node(index).start(*application_);
+  run_for(210ms);
+  get_log_node(kSiteA).stall_disk_for(2s);  // This delays its promise.
+  run_for(3s);
+  cluster_->get_network().restore_path("data-a1", "log-c1");
+}
+
 TEST_P(Suspension, CopyDoesNotCorrectClockOfResumedMember) {
   start_with_bug("bug_correct_unobserved_clock");
   get_log_node(kSiteB).resume_image_after(kMissedTime + 1s);
