@@ -163,7 +163,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
 - [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
-- [caught-oom.md](caught-oom.md): A script that caught OOM let the other writes of its request commit (open).
+- [caught-oom.md](caught-oom.md): A script that caught OOM let the other writes of its request commit.
 - [certificate-reload-race.md](certificate-reload-race.md): A certificate reload raced with a new TLS connection.
 - [changed-client-port.md](changed-client-port.md): A changed client port did not listen.
 - [cjson-buffer-leak.md](cjson-buffer-leak.md): An interrupted cjson call leaked its buffer.

@@ -1,4 +1,4 @@
-# A script that caught OOM let the other writes of its request commit (open)
+# A script that caught OOM let the other writes of its request commit
 
 **Found by** an independent model tester of clients, and before that by reading the fix in [partial-transaction-at-limit.md](partial-transaction-at-limit.md).
 
@@ -7,6 +7,8 @@ A single script that caught the error, deleted a key and returned the error gave
 
 **Cause.** The executor looked for the error's text in the replies, and only in those of a block.
 
-**Possible fix.** Let the refusal mark the transaction. Undo a marked block, and a single script whose reply is `OOM`.
+**Fix.** The refusal marks the transaction. A marked block that has written is undone, and so is a single script whose reply is `OOM`.
 
-**Test.** `store/caught_oom_commits_other_writes` is an expected failure.
+**Cost.** At a limit, a script can catch `OOM` and delete data instead only outside `MULTI`.
+
+**Test.** `store/caught_oom_commits_other_writes`.

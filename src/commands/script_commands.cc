@@ -64,8 +64,10 @@ void execute_evalsha(CommandContext& context) {
 }
 
 void check_space_for_script(const CommandContext& context) {
-  if (context.environment.get_log_space_level() != SpaceLevel::kAvailable)
+  if (context.environment.get_log_space_level() != SpaceLevel::kAvailable) {
+    context.transaction.mark_refused_write();
     throw_error("{}", kLogSpaceError);
+  }
   if (store::KeyspaceReader(context.transaction).count_metadata_keys() >=
       scripting::kMaxStoredCodeCount) {
     throw_error(

@@ -24,6 +24,7 @@ void Transaction::reset_progress() {
   size_change_ = {};
   has_read_old_version_ = false;
   must_retry_ = false;
+  has_refused_write_ = false;
   inline_deletion_count_ = inline_deletion_bytes_ = 0;
   // A replayed record, or a transaction that was not finished, has left these.
   if (state_.key_expander.has_expansions()) [[unlikely]] {

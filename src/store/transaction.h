@@ -90,6 +90,11 @@ class Transaction : public ElementWriter {
   // Counts the keys or fields that a command deleted because their new deadline had passed.
   void count_expirations(std::size_t key_count, std::size_t field_count);
 
+  // Records that a limit of memory or disk space has refused a write, even if a script catches the
+  // error. A rollback keeps the mark.
+  void mark_refused_write() { has_refused_write_ = true; }
+  bool has_refused_write() const { return has_refused_write_; }
+
   // Ends the transaction.
   [[nodiscard]] TransactionResult finish();
 
@@ -136,6 +141,7 @@ class Transaction : public ElementWriter {
   void install_entry(const KeyLocation& location, const Entry* entry);
 
   const KeyLocation* located_key_ = nullptr;
+  bool has_refused_write_ = false;
   std::size_t inline_deletion_count_ = 0;
   std::size_t inline_deletion_bytes_ = 0;
   std::uint64_t lookup_count_ = 0;

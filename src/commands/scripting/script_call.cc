@@ -31,6 +31,7 @@ ScriptCall::ScriptCall(CommandContext& context, std::uint32_t flags, bool is_rea
     throw_error("READONLY Can not run script with write flag on readonly replica");
   }
   if ((flags & kAllowOom) == 0 && context.environment.is_memory_limit_reached()) {
+    context.transaction.mark_refused_write();
     throw_error("{}", kMemoryLimitError);
   }
 }
@@ -74,10 +75,12 @@ std::optional<std::string> ScriptCall::find_refusal(const CommandSpec* spec, Arg
   }
   // Deletions are refused too, so that a script is never stopped between two of its writes.
   if (spec->has_flag(kWrite) && environment.get_log_space_level() != SpaceLevel::kAvailable) {
+    context_.transaction.mark_refused_write();
     return std::string(kLogSpaceError);
   }
   if (is_subject_to_memory_limit_ && spec->has_flag(kDenyOom) &&
       environment.is_memory_limit_reached()) {
+    context_.transaction.mark_refused_write();
     return std::string(kMemoryLimitError);
   }
   return std::nullopt;

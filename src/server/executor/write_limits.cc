@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "commands/log_space.h"
-#include "resp/reply_parser.h"
 #include "server/executor/port_executor.h"
 
 namespace keelkv::server {
@@ -52,22 +51,16 @@ std::optional<std::string_view> find_refusal(const WriteLimits& limits,
   return std::nullopt;
 }
 
-// Only its execution shows whether a script is refused. `reply` is that of the whole request.
-std::optional<std::string_view> find_script_refusal(const AtomicRequest& request,
+// Only its execution shows whether a script is refused. Outside a block, it may catch the error and
+// delete data instead, but its `reply` must not report a refusal for writes that commit.
+std::optional<std::string_view> find_script_refusal(const WriteLimits& limits,
+                                                    const AtomicRequest& request,
+                                                    const store::Transaction& transaction,
                                                     std::string_view reply) {
-  if (!request.is_block() || (request.queue->flags & commands::kMayWrite) == 0 ||
-      !reply.starts_with('*')) {
+  if (!transaction.has_refused_write() || (!request.is_block() && !reply.starts_with("-OOM ")))
     return std::nullopt;
-  }
-  for (reply.remove_prefix(reply.find('\n') + 1); !reply.empty();) {
-    for (const std::string_view error : {kOutOfMemoryError, commands::kLogSpaceError}) {
-      if (reply.starts_with('-') && reply.substr(1).starts_with(error)) return error;
-    }
-    const resp::ParseResult element = resp::ReplyFramer().find_reply_end(reply);
-    if (element.status != resp::ParseStatus::kComplete) break;
-    reply.remove_prefix(element.byte_count);
-  }
-  return std::nullopt;
+  return limits.space_level == SpaceLevel::kAvailable ? kOutOfMemoryError
+                                                      : commands::kLogSpaceError;
 }
 
 }  // namespace
@@ -76,7 +69,8 @@ bool WriteLimits::undo_if_exceeded(const AtomicRequest& request, store::Transact
                                    resp::ReplyWriter& reply, std::size_t reply_begin) const {
   if (!is_active() || !transaction.has_requested_write()) return false;
   std::optional<std::string_view> error = find_refusal(*this, request, transaction);
-  if (!error) error = find_script_refusal(request, reply.get_bytes_since(reply_begin));
+  if (!error)
+    error = find_script_refusal(*this, request, transaction, reply.get_bytes_since(reply_begin));
   if (!error) return false;
   transaction.roll_back();
   reply.truncate(reply_begin);

@@ -10,7 +10,6 @@
 from regression.scenario import IS_CONTROL, Connection, HealthyCluster, run_main, wait_until
 from regression.store.store_helpers import call_checked, call_pipeline
 
-KNOWN_ISSUE = "The refusal of a script is found only in the reply of a transaction"
 PUSH = "local reply = redis.pcall('RPUSH', KEYS[2], 'job') "
 SCRIPTS_BY_TAG = {
     "{caught}": PUSH + "return 1",
