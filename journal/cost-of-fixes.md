@@ -82,3 +82,25 @@ Two smaller loads on six shards, with cf2383e, agree. The figures are medians of
 | `--rate 50000` on a site address | Write p99 (ms) | 3.34 (3.31-3.38) | 3.15 (3.08-3.21) |
 | | Read p99 (ms) | 2.62 (2.62-2.69) | 2.52 (2.49-2.56) |
 | `--threads 6 --connections 192 --pipeline 32` | Thousands of writes per second | 239 (238-251) | 247 (237-260) |
+
+## Other loads
+
+These are the other loads of [the manual](../docs/performance.md#method), in three alternating runs of 3 s. Only the 64 KiB strings are clearly slower, by a sixth. The cause has not been traced.
+The second run of 0.3.0 had up to 1.7 cores of steal, and its relay has six threads for site addresses instead of four.
+
+| Measure | 0.3.0 | 1fef03f |
+|---|---|---|
+| Unpipelined write p99 (ms) | 3.2, 4.4, 3.2 | 3.2, 3.1, 3.0 |
+| The same on site addresses (ms) | 4.7, 8.1, 4.1 | 3.3, 3.4, 3.9 |
+| The peak's write p99 on site addresses (ms) | 10.0, 14.4, 8.9 | 8.2, 8.5, 9.3 |
+| Write p99 beside large writes (ms) | 6.0, 5.7, 5.2 | 5.2, 5.5, 5.9 |
+| Writes to one shard (thousands/s) | 269, 258, 285 | 284, 285, 255 |
+| The game's mix on one shard (thousands/s) | 277, 279, 309 | 315, 313, 274 |
+| 64 KiB strings (thousands/s) | 19, 16, 18 | 15, 15, 14 |
+| Their write p50 (ms) | 26, 24, 26 | 56, 46, 54 |
+| Write outage after a crash (ms) | 51, 44, 48 | 38, 53, 48 |
+| Write outage in a handover (ms) | 38, 39, 27 | 24, 19, 26 |
+| Pipelined `SET` (thousands/s) | 854, 997, 997 | 921, 855, 920 |
+| Pipelined `GET` (thousands/s) | 1,710, 1,706, 1,709 | 1,707, 1,992, 1,709 |
+
+The last two rows are from `bench/stock_benchmark.py`. The stock clients' waits on separate machines were not measured again.

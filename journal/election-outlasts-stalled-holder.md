@@ -51,3 +51,5 @@ and the script `election_ignores_stalled_holder_after_revert`. Two older scenari
 
 If only one member has the last record at such a moment, and it stalls or stops before the election, the shard waits for it, although that record is usually uncommitted.
 After a power loss, a log node that stays down delays the system shard and the shards without a member on it by 10 s each.
+
+Two changes were written and left out for lack of a run of all suites: `status` named the member that an election waits for, and `force-recover` waited until a silent log node was detected.

@@ -243,3 +243,12 @@ A model that wrote neither of them read them.
 | `get_primary` waits for a primary | As strict | No script relies on its absence. |
 | `clients/script_invalidation_shows_uncommitted_value` may force a recovery | Same assertion, weaker setup | It required a recovery without the operator. It now forces one only if the status names the documented wait. |
 | `topology/move_of_large_slot_exceeds_max_memory` deletes in batches | Weaker | Its workload changed after a failure that is [an open bug](large-del-during-waiting-move.md). An expected failure has the original workload, and accepts only the `OOM` of its `DEL`. |
+
+## The full-disk test and the forwarding simulation
+
+A model that did not write the first change read it. The second has had no review.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `test_deleting_half_of_the_keys_recovers` treats its timeout as an expected failure if no log member has a snapshot | Weaker | That is [an open bug](log-outruns-first-snapshot.md), but any other cause of a missing first snapshot would be hidden too. The new branch has not been seen to run. |
+| The forwarding simulation accepts the refusal of a publisher after `UNCERTAIN` | Not reviewed | The refusal is documented, and the simulator checks that the write never applies. |

@@ -34,3 +34,5 @@ The expected failure `documented/small_clock_offset_extends_lifetimes` shows it.
 **Review.** An independent model reviewer agrees for a slow drift, and for an offset that predates the nodes' start. For a step, which the expected failure uses, the argument is **refuted**, because it ignores earlier readings.
 If both clocks agreed and one then jumps against both elapsed-time clocks, that one is wrong, given that at most one is. The primary could follow the other, or refuse, without refusing ordinary skew.
 That has not been tried. It would narrow the issue, and not close it.
+
+A later attempt let the log client detect a step of its own clock, and set no deadline by a clock that had stepped ahead. It was left out, because it had neither an independent test nor a run of all suites.
