@@ -11,4 +11,11 @@ A shard leaves the topology with its last slot, and another request can be on it
 By its source, node-redis 6.4 refreshes the topology only 5 s after such a port has closed, and then fails the commands that it has queued for it.
 
 **Failed reproduction.** The test's steps ran 24 times while the client and the data nodes were stopped at random for up to 30, 60 or 150 ms. None got `Disconnects client`.
-One of the 8 runs with the longest stalls failed increments of two counters with `Too many Cluster redirections` while the cluster grew. Its cause was not traced.
+One of the 8 runs with the longest stalls failed increments of two counters with `Too many Cluster redirections` while the cluster grew.
+16 further runs with stalls of up to 150 ms had no error at all.
+
+The probable cause of that second error is that a source answers `MOVED` before the cluster map has the move, and node-redis follows only the map, 16 times without a delay.
+Without injected stalls, at a load average of 100, a limit of 2 redirections failed in 5 of 16 runs, and one of 5 in none. The test does not accept this error.
+
+**Test.** `test_resharding_returns_no_error[node-redis]` ends as an expected failure if every failed request has the error `Disconnects client`, and none failed before the shard's removal.
+Its other assertions run first. Only a request with that error may be applied without a reply.

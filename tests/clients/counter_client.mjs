@@ -111,6 +111,7 @@ async function runCounter(increment, counter, usesTokens, state) {
     } catch (error) {
       counter.failed += 1;
       counter.last_error = String(error);
+      counter.error_counts[error] = (counter.error_counts[error] ?? 0) + 1;
       await sleep(POLL_INTERVAL_MS);
     }
     counter.max_wait_ms = Math.max(counter.max_wait_ms, performance.now() - startTime);
@@ -128,7 +129,8 @@ const firstClient = await connect();
 assert.deepEqual(await firstClient.runTransaction(), ['OK', 2]);
 const needsReplacing = mode !== 'default' && mode !== 'site' && client !== 'ioredis';
 const increment = needsReplacing ? replaceAfterErrors(firstClient, connect) : firstClient.increment;
-const counters = keys.map((key) => ({key, acknowledged: 0, failed: 0, value: 0, max_wait_ms: 0}));
+const counters = keys.map(
+    (key) => ({key, acknowledged: 0, failed: 0, value: 0, max_wait_ms: 0, error_counts: {}}));
 const state = {
   limit: 0
 };
