@@ -37,6 +37,8 @@ foreach(module IN LISTS keelkv_modules)
   add_test_executable(${module}_test tests/unit/${module} keelkv_${module})
 endforeach()
 add_test_executable(simulation_test tests/simulation keelkv_server)
+# CTest reads this file after it has discovered the tests of the executables above.
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_LIST_DIR}/test_costs.cmake)
 
 file(GLOB tool_directories LIST_DIRECTORIES true CONFIGURE_DEPENDS tests/tools/*)
 foreach(directory IN LISTS tool_directories)

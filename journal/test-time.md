@@ -25,3 +25,12 @@ their longest one. The Python tests took 540 s. Most of them wait for leases, ti
 
 Twelve workers would have held all twelve port ranges, and a test that needs a second range would then wait for another test to end.
 There are now 21 ranges. A machine with two cores still has one worker.
+
+## The order of tests in CI
+
+The suites have grown, and some of their longest tests started last. Two orders changed, and no worker count did.
+
+| Run | Before | Change |
+|---|---|---|
+| CTest under ASan | 280 s on 32 cores, although the tests add up to 152 s for each core. The longest took 183 s and started after 97 s. | `cmake/test_costs.cmake` starts 16 slow tests first. |
+| Regression scripts | The longest takes 152 s, and was in the last tenth. | Six slow scripts are among the first, spaced so that different workers get them. |

@@ -25,17 +25,36 @@ ISOLATION_COMMAND = [
     *("sh", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"', "sh"),
     *("timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_S)),
 ]
+# These scripts take 35 to 150 s, and would end a run late in alphabetical order.
+SLOW_SCRIPTS = [
+    "topology/dbsize_counts_moved_keys_twice.py",
+    "log/frozen_snapshot_upload_blocks_trimming.py",
+    "log/slow_log_disk_stalls_snapshots_until_oom.py",
+    "topology/added_node_brings_earlier_clusters_data.py",
+    "topology/stuck_removal_is_not_reported.py",
+    "topology/stale_map_refuses_moved_slots.py",
+]
+# pytest-xdist sends consecutive tests to one worker, so the slow scripts are this far apart.
+SLOW_SCRIPT_STRIDE = 12
 
 
 class BrokenPromiseError(AssertionError):
     pass
 
 
+def list_paths_in_start_order():
+    paths = sorted(
+        path for path in DIRECTORY.glob("*/*.py") if "run_main(main)" in path.read_text()
+    )
+    for index, name in enumerate(SLOW_SCRIPTS):
+        paths.remove(DIRECTORY / name)
+        paths.insert(index * SLOW_SCRIPT_STRIDE, DIRECTORY / name)
+    return paths
+
+
 def list_scripts():
-    for path in sorted(DIRECTORY.glob("*/*.py")):
+    for path in list_paths_in_start_order():
         source = path.read_text()
-        if "run_main(main)" not in source:
-            continue
         marks = []
         if known_issue := re.search(r'^KNOWN_ISSUE = "(.*)"', source, re.MULTILINE):
             is_strict = "\nIS_RACE_DEPENDENT = True" not in source
