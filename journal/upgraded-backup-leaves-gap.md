@@ -7,8 +7,8 @@
 **Cause.** A backup of 0.3.0 releases its trim hold on SIGTERM, so the log nodes deleted the removed shard's log before the new backup could read it. Only the new backup had been changed to keep its hold.
 The round that notices a removal records it at its own end, and covers only its start. That would explain a gap of a few milliseconds; the test produces a longer one.
 
-**Open.** The test passes if a log node ignores the release of a hold by an earlier release, but that change is not merged. The nodes are upgraded before the backup.
+**Fix.** A log node ignores the release of a hold by an earlier release. The nodes are upgraded before the backup.
 
-**Test.** `backup/upgraded_backup_leaves_gap`, an expected failure.
+**Test.** `backup/upgraded_backup_leaves_gap`.
 
-**Cost of that change.** Trims would also wait for 60 s after a `--once` run of 0.3.0, unless the disk is low.
+**Cost.** Trims also wait for 60 s after a `--once` run of 0.3.0, unless the disk is low.

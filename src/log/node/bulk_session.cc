@@ -1,6 +1,7 @@
 #include "log/node/bulk_session.h"
 
 #include "base/injection.h"
+#include "io/peer_handshake.h"
 
 namespace keelkv::log {
 namespace {
@@ -81,6 +82,9 @@ Result<std::string> BulkSession::handle_request(const ReadEntries& request) {
 }
 
 Result<std::monostate> BulkSession::handle_request(const HoldTrimming& request) {
+  // A continuous backup of release 0.3 releases its hold when it stops, as for its upgrade.
+  if (request.is_released && peer_version_ < io::get_protocol_version(ClusterVersion::k3))
+    return std::monostate();
   KEELKV_RETURN_IF_ERROR(resources_.catalog.hold_trimming(request));
   return std::monostate();
 }

@@ -12,9 +12,6 @@ from regression.log.log_faults import DATA_NODES
 from regression.log.previous_release import UpgradedCluster
 from regression.scenario import IS_CONTROL, run_keelkv, run_main, wait_until
 
-KNOWN_ISSUE = "a backup of release 0.3.0 releases its trim hold when it stops"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     with UpgradedCluster(2) as cluster, Archive(cluster) as archive:
