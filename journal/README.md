@@ -329,6 +329,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
 - [restore-during-migration-load.md](restore-during-migration-load.md): A restore to a time during a migration's load lacked keys.
 - [restricted-promises.md](restricted-promises.md): Promises of 0.3.0 that the manual had restricted without a fix.
+- [status-lists-migration-load.md](status-lists-migration-load.md): `backup status` listed the times of a migration's load.
 - [upgraded-backup-leaves-gap.md](upgraded-backup-leaves-gap.md): Upgrading the backup process left a gap in the archive.
 - [restore-fails-at-script-limit.md](restore-fails-at-script-limit.md): An archive with over 100,000 scripts could not be restored.
 - [restore-fails-during-resharding.md](restore-fails-during-resharding.md): A slot move failed a restore.

@@ -13,7 +13,4 @@ If a shard shows a migration, all shards are now checked first.
 
 **Tests.** `migration/restore_during_migration_load_lacks_keys` and `migration/refused_repair_overwrites_other_shards`.
 
-**Cost.** Those times cannot be restored, although `backup status` lists them: only a replay shows the mark. Other times during a migration rebuild each shard twice.
-
-An attempt to correct `backup status` recorded each shard's loading slots and load periods in the catalog, from archived entries and snapshots. Its script passed 20 of 20 runs.
-It was left out, because it changes the archiver and the catalog's format, and had no independent test.
+**Cost.** Those times cannot be restored, and [`backup status` omits them](status-lists-migration-load.md). Other times during a migration rebuild each shard twice.

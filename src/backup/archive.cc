@@ -329,8 +329,9 @@ Status Archive::write_entries(ShardId shard, const LogObject& object, std::strin
   return write_object(*store_, get_object_name(shard, object), entries, Compression::kZstd);
 }
 
-Result<ArchivedSnapshot> Archive::write_snapshot(ShardId shard, log::SnapshotDownload& source,
-                                                 const std::stop_token& stop_token) {
+Result<ArchivedSnapshot> Archive::write_snapshot(
+    ShardId shard, log::SnapshotDownload& source, const std::stop_token& stop_token,
+    const std::function<void(std::string_view)>& visit_section) {
   ArchivedSnapshotIndex archived{source.get_index()};
   const std::vector<std::vector<std::size_t>> objects = assign_sections_to_objects(archived);
   const std::string encoded_index = encode(archived);
@@ -346,6 +347,7 @@ Result<ArchivedSnapshot> Archive::write_snapshot(ShardId shard, log::SnapshotDow
         std::string payload;
         for (const std::size_t section_index : objects[object_index]) {
           KEELKV_ASSIGN_OR_RETURN(const std::string section, source.read_section(section_index));
+          if (visit_section) visit_section(section);
           payload += section;
         }
         return write_object(*store_, get_snapshot_name(shard, snapshot, object_index), payload,

@@ -61,9 +61,11 @@ class Archive {
   Result<std::string> read_entries(ShardId shard, const LogObject& object);
   Status write_entries(ShardId shard, const LogObject& object, std::string_view entries);
 
-  // The caller sets restorable_since and archive_time of the result.
-  Result<ArchivedSnapshot> write_snapshot(ShardId shard, log::SnapshotDownload& source,
-                                          const std::stop_token& stop_token);
+  // The caller sets restorable_since and archive_time of the result. `visit_section` gets each
+  // section, on several threads.
+  Result<ArchivedSnapshot> write_snapshot(
+      ShardId shard, log::SnapshotDownload& source, const std::stop_token& stop_token,
+      const std::function<void(std::string_view)>& visit_section = {});
 
   // The archive must outlive the result.
   Result<std::unique_ptr<log::SnapshotDownload>> open_snapshot(ShardId shard,

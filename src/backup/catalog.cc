@@ -13,6 +13,12 @@ namespace {
 using TimeInterval = boost::icl::closed_interval<UnixMilliseconds>;
 using TimeSet = boost::icl::interval_set<UnixMilliseconds, std::less, TimeInterval>;
 
+std::vector<TimeRange> make_time_ranges(const TimeSet& times) {
+  std::vector<TimeRange> ranges;
+  for (const TimeInterval& interval : times) ranges.push_back({interval.lower(), interval.upper()});
+  return ranges;
+}
+
 ReplayBase make_base(const ShardArchive& shard, const LogSpan& span,
                      const std::optional<ArchivedSnapshot>& snapshot) {
   ReplayBase base{
@@ -67,13 +73,25 @@ std::vector<TimeRange> list_restorable_ranges(const Catalog& catalog) {
     }
     times &= shard_times;
   }
-  std::vector<TimeRange> ranges;
-  for (const TimeInterval& interval : times) ranges.push_back({interval.lower(), interval.upper()});
-  return ranges;
+  return make_time_ranges(times);
+}
+
+std::vector<TimeRange> list_ranges_without_loads(const Catalog& catalog) {
+  TimeSet times;
+  for (const TimeRange& range : list_restorable_ranges(catalog))
+    times += TimeInterval(range.earliest, range.latest);
+  for (const auto& [id, shard] : catalog.shards) {
+    const UnixMilliseconds last_time = shard.removal_time.value_or(catalog.complete_until + 1) - 1;
+    for (const TimeRange& period : shard.load_periods)
+      times -= TimeInterval(period.earliest, std::min(period.latest, last_time));
+  }
+  return make_time_ranges(times);
 }
 
 void expire_before(Catalog& catalog, UnixMilliseconds cutoff) {
   for (auto& [id, shard] : catalog.shards) {
+    std::erase_if(shard.load_periods,
+                  [&](const TimeRange& period) { return period.latest < catalog.expired_before; });
     Lsn lsn = 0;
     UnixMilliseconds time = 0;
     // The newest expired snapshot is the base of the earliest time that is retained.

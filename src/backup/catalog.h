@@ -49,6 +49,15 @@ struct ShardDamage {
   void erase_expired(Lsn pruned_lsn);
 };
 
+// Both ends are inclusive.
+struct TimeRange {
+  UnixMilliseconds earliest = 0;
+  UnixMilliseconds latest = 0;
+
+  bool contains(UnixMilliseconds time) const { return earliest <= time && time <= latest; }
+  auto operator<=>(const TimeRange&) const = default;
+};
+
 struct ShardArchive {
   // They are ordered oldest first. Trimmed entries lie between two spans.
   std::vector<LogSpan> spans;
@@ -59,6 +68,10 @@ struct ShardArchive {
   std::optional<UnixMilliseconds> removal_time;
   Lsn pruned_lsn = 0;  // The entries up to this LSN and the snapshots below it have expired.
   ShardDamage damage;
+  // A live migration is loading these slots at the end of the archived log.
+  std::vector<SlotRange> loading_slots;
+  // It was loading a slot at these times. The last period has no end while there are such slots.
+  std::vector<TimeRange> load_periods;
 
   bool exists_at(UnixMilliseconds time) const {
     return time > creation_time && (!removal_time || time < *removal_time);
@@ -81,15 +94,6 @@ struct Catalog {
   std::uint64_t copy_number = 0;
 };
 
-// Both ends are inclusive.
-struct TimeRange {
-  UnixMilliseconds earliest = 0;
-  UnixMilliseconds latest = 0;
-
-  bool contains(UnixMilliseconds time) const { return earliest <= time && time <= latest; }
-  auto operator<=>(const TimeRange&) const = default;
-};
-
 // A state from which a replay can start, and how far intact entries continue it.
 struct ReplayBase {
   std::optional<ArchivedSnapshot> snapshot;  // Without one, the base is the empty shard.
@@ -103,8 +107,10 @@ struct ReplayBase {
 std::vector<ReplayBase> list_replay_bases(const ShardArchive& shard);
 
 // Returns the times to which the whole cluster can be restored, oldest first. A gap lies between
-// two consecutive ranges.
+// two consecutive ranges. They include the load periods, which a restore detects by itself.
 std::vector<TimeRange> list_restorable_ranges(const Catalog& catalog);
+// Returns those times without the load periods.
+std::vector<TimeRange> list_ranges_without_loads(const Catalog& catalog);
 
 // Removes from `catalog` what only times before `cutoff` need.
 void expire_before(Catalog& catalog, UnixMilliseconds cutoff);

@@ -14,8 +14,9 @@ KEELKV_MAP_STRUCT(backup::LogSpan, ArchiveCatalog::LogSpan, base_lsn, end, compl
 KEELKV_MAP_STRUCT(backup::LostEntries, ArchiveCatalog::LostEntries, first_lsn, last_lsn,
                   not_before);
 KEELKV_MAP_STRUCT(backup::ShardDamage, ArchiveCatalog::Damage, entries, snapshot_lsns);
+KEELKV_MAP_STRUCT(backup::TimeRange, ArchiveCatalog::TimeRange, earliest, latest);
 KEELKV_MAP_STRUCT(backup::ShardArchive, ArchiveCatalog::Shard, spans, snapshots, initial_slots,
-                  creation_time, removal_time, pruned_lsn, damage);
+                  creation_time, removal_time, pruned_lsn, damage, loading_slots, load_periods);
 KEELKV_MAP_PAIR(ShardId, backup::ShardArchive, ArchiveCatalog::ShardEntry, id, shard);
 KEELKV_MAP_STRUCT(backup::Catalog, ArchiveCatalog, cluster_id, writer_id, creation_time,
                   expired_before, complete_until, version1_end_time, shards, copy_number);

@@ -123,6 +123,7 @@ class Restore {
   Status plan_shards() {
     KEELKV_ASSIGN_OR_RETURN(const Catalog catalog, read_verified_catalog(archive_));
     KEELKV_ASSIGN_OR_RETURN(summary_.time, choose_time(catalog, options_.time));
+    if (!options_.time) skip_unfinished_load(catalog);
     for (const auto& [id, shard] : catalog.shards) {
       if (shard.removal_time && *shard.removal_time <= summary_.time) {
         finished_move_ids_[id] = std::numeric_limits<shard::MoveId>::max();
@@ -139,6 +140,26 @@ class Restore {
                         id, format_timestamp(summary_.time), format_timestamp(certain_time));
     }
     return {};
+  }
+
+  // Fails with kInvalidArgument if a migration was loading a selected slot. Writes nothing.
+  Result<RestoreSummary> check_all_shards() const {
+    RestoreOptions options = options_;
+    options.time = summary_.time;
+    options.allows_existing_keys = options.allows_later_writes = options.only_prepares_slots = true;
+    options.prepare_slot = nullptr;
+    return Restore(archive_, options).run();
+  }
+
+  // Moves the default time before a migration's load, but only if a replay confirms that load.
+  void skip_unfinished_load(const Catalog& catalog) {
+    const std::vector<TimeRange> ranges = list_ranges_without_loads(catalog);
+    if (ranges.empty() || ranges.back().contains(summary_.time)) return;
+    const Result<RestoreSummary> check = check_all_shards();
+    if (check || check.error().code != ErrorCode::kInvalidArgument) return;
+    summary_.time = ranges.back().latest;
+    log_warning("the archive ends during a migration's load, so its latest restorable time is {}",
+                format_timestamp(summary_.time));
   }
 
   // A single slot is kept whole, because its keys often depend on each other.
@@ -163,14 +184,7 @@ class Restore {
           !is_migrating(*shard))
         return shard;
     }
-    std::call_once(migration_check_flag_, [this] {
-      RestoreOptions options = options_;
-      options.time = summary_.time;
-      options.allows_existing_keys = options.allows_later_writes = options.only_prepares_slots =
-          true;
-      options.prepare_slot = nullptr;
-      migration_check_ = Restore(archive_, options).run();
-    });
+    std::call_once(migration_check_flag_, [this] { migration_check_ = check_all_shards(); });
     if (!migration_check_) return std::unexpected(migration_check_.error());
     return RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, filter);
   }

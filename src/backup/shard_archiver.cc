@@ -1,8 +1,13 @@
 #include "backup/shard_archiver.h"
 
+#include <mutex>
+
+#include "backup/migration_loads.h"
+#include "backup/replay_plan.h"
 #include "base/check.h"
 #include "base/injection.h"
 #include "base/logging.h"
+#include "shard/snapshot_format.h"
 
 namespace keelkv::backup {
 namespace {
@@ -25,11 +30,14 @@ void ShardArchiver::collect_background_results() {
 
 Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime deadline,
                                 ShardArchive& state) {
-  const std::optional<ArchivedSnapshot> snapshot = std::exchange(copied_snapshot_, std::nullopt);
+  const std::optional<SnapshotCopy> copy = std::exchange(copied_snapshot_, std::nullopt);
   if (!last_readable_time_) last_readable_time_ = cluster.start_time;
   is_log_readable_ = false;
   if (state.spans.empty()) return {};
-  if (snapshot) add_snapshot(*snapshot, cluster.end_time, state);
+  if (copy) {
+    add_snapshot(copy->snapshot, cluster.end_time, state);
+    if (copy->loading_slots.any()) track_loads_from_snapshot(*copy, cluster.end_time, state);
+  }
 
   const auto log = cluster.logs.find(shard_);
   LogExtents extents = log != cluster.logs.end() ? log->second : LogExtents();
@@ -51,11 +59,12 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
   if (is_log_readable_) last_readable_time_ = cluster.start_time;
   if (extents.is_trimmed(archived_lsn + 1)) skip_trimmed_entries(extents, state);
   LogSpan& span = state.spans.back();
-  KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, span));
+  KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, state));
   KEELKV_RETURN_IF_ERROR(
       watermark_.advance_time(extents, cluster.start_time, span.end.lsn, span.complete_until));
   if (!needs_snapshot(extents, cluster.start_time, state)) return {};
-  if (!snapshot_copy_.is_running()) start_snapshot_copy(extents);
+  if (!snapshot_copy_.is_running())
+    start_snapshot_copy(extents, /*reads_loading_slots=*/!can_replay_to(state, span.end.lsn));
   return snapshot_copy_.get_status();
 }
 
@@ -103,6 +112,31 @@ void ShardArchiver::add_snapshot(ArchivedSnapshot snapshot, UnixMilliseconds now
   log_info("shard {}: archived the snapshot at lsn {}", shard_, snapshot.lsn);
 }
 
+// The entries after the snapshot were tracked without its slots, so they are read again.
+void ShardArchiver::track_loads_from_snapshot(const SnapshotCopy& copy, UnixMilliseconds now,
+                                              ShardArchive& state) const {
+  Archive& archive = dependencies_.archive;
+  ShardArchive updated_state = state;
+  set_loading_slots({}, now, updated_state);
+  set_loading_slots(copy.loading_slots, std::min(copy.snapshot.timestamp, now), updated_state);
+  const auto track_later_entries = [&]() -> Status {
+    const Lsn last_lsn = state.spans.back().end.lsn;
+    if (last_lsn <= copy.snapshot.lsn) return {};
+    KEELKV_ASSIGN_OR_RETURN(const auto objects, archive.list_log_objects(shard_));
+    return visit_entries(archive, shard_, objects, copy.snapshot.lsn, last_lsn,
+                         [&](const log::EntryView& entry, const LogObject& /*object*/) {
+                           track_migration_loads(entry.bytes, {0, now}, updated_state);
+                           return Status();
+                         });
+  };
+  if (const Status status = track_later_entries()) {
+    state = std::move(updated_state);
+  } else {
+    log_warning("shard {}: the end of a migration's load after lsn {} is unknown: {}", shard_,
+                copy.snapshot.lsn, status.error().message);
+  }
+}
+
 void ShardArchiver::skip_trimmed_entries(const LogExtents& extents, ShardArchive& state) const {
   const LogSpan previous = state.spans.back();
   const log::Position position = extents.get_snapshot_position();
@@ -114,11 +148,14 @@ void ShardArchiver::skip_trimmed_entries(const LogExtents& extents, ShardArchive
   if (previous.complete_until == 0 || reach_injection_point("bug_forget_span_before_gap")) {
     state.spans.pop_back();
   }
+  // The next snapshot shows whether a load has continued.
+  set_loading_slots({}, previous.complete_until, state);
   state.spans.push_back({position.lsn, position, previous.complete_until});
 }
 
 Status ShardArchiver::archive_entries(const LogExtents& extents, UnixMilliseconds now,
-                                      MonotonicTime deadline, LogSpan& span) const {
+                                      MonotonicTime deadline, ShardArchive& state) const {
+  LogSpan& span = state.spans.back();
   CommittedReader reader(dependencies_.log_nodes, shard_, extents, span.end);
   while (!reader.is_at_end()) {
     std::string entries;
@@ -126,10 +163,11 @@ Status ShardArchiver::archive_entries(const LogExtents& extents, UnixMillisecond
       KEELKV_ASSIGN_OR_RETURN(const std::string more_entries, reader.read_entries());
       entries += more_entries;
     }
-    const LogObject object{span.end.lsn + 1, reader.get_position().lsn,
-                           TimeRange{span.complete_until, now}};
+    const TimeRange window{span.complete_until, now};
+    const LogObject object{span.end.lsn + 1, reader.get_position().lsn, window};
     KEELKV_RETURN_IF_ERROR(dependencies_.archive.write_entries(shard_, object, entries));
     span.end = reader.get_position();
+    track_migration_loads(entries, window, state);
     if (MonotonicClock::now() > deadline) break;
   }
   return {};
@@ -146,13 +184,27 @@ bool ShardArchiver::needs_snapshot(const LogExtents& extents, UnixMilliseconds n
          1ms * (now - newest.archive_time) >= dependencies_.snapshot_interval;
 }
 
-void ShardArchiver::start_snapshot_copy(const LogExtents& extents) {
+void ShardArchiver::start_snapshot_copy(const LogExtents& extents, bool reads_loading_slots) {
   snapshot_copy_.start_on(
-      dependencies_.background_threads, [this, extents]() -> Result<ArchivedSnapshot> {
+      dependencies_.background_threads,
+      [this, extents, reads_loading_slots]() -> Result<SnapshotCopy> {
         KEELKV_ASSIGN_OR_RETURN(const auto download, dependencies_.log_nodes.open_snapshot(
                                                          extents.list_nodes(), shard_,
                                                          extents.get_snapshot_position().lsn));
-        return dependencies_.archive.write_snapshot(shard_, *download, dependencies_.stop_token);
+        SnapshotCopy copy;
+        std::mutex mutex;
+        const auto visit_section = [&](std::string_view section) {
+          std::string effects;
+          if (!reads_loading_slots || !shard::decompress_section(section, effects)) return;
+          SlotSet slots;
+          if (!update_loading_slots(effects, slots)) return;
+          const std::lock_guard lock(mutex);
+          copy.loading_slots |= slots;
+        };
+        KEELKV_ASSIGN_OR_RETURN(copy.snapshot,
+                                dependencies_.archive.write_snapshot(
+                                    shard_, *download, dependencies_.stop_token, visit_section));
+        return copy;
       });
 }
 

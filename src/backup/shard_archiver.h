@@ -39,19 +39,26 @@ class ShardArchiver {
   std::optional<UnixMilliseconds> get_last_readable_time() const { return last_readable_time_; }
 
  private:
+  struct SnapshotCopy {
+    ArchivedSnapshot snapshot;
+    SlotSet loading_slots;  // They are read only if the archived entries do not show them.
+  };
+
+  void track_loads_from_snapshot(const SnapshotCopy& copy, UnixMilliseconds now,
+                                 ShardArchive& state) const;
   void add_snapshot(ArchivedSnapshot snapshot, UnixMilliseconds now, ShardArchive& state) const;
   void skip_trimmed_entries(const LogExtents& extents, ShardArchive& state) const;
   Status archive_entries(const LogExtents& extents, UnixMilliseconds now, MonotonicTime deadline,
-                         LogSpan& span) const;
+                         ShardArchive& state) const;
   bool needs_snapshot(const LogExtents& extents, UnixMilliseconds now,
                       const ShardArchive& state) const;
-  void start_snapshot_copy(const LogExtents& extents);
+  void start_snapshot_copy(const LogExtents& extents, bool reads_loading_slots);
 
   const Dependencies dependencies_;
   const ShardId shard_;
   Watermark watermark_;
-  BackgroundTask<ArchivedSnapshot> snapshot_copy_;
-  std::optional<ArchivedSnapshot> copied_snapshot_;  // It is not in the catalog yet.
+  BackgroundTask<SnapshotCopy> snapshot_copy_;
+  std::optional<SnapshotCopy> copied_snapshot_;  // It is not in the catalog yet.
   BackgroundTask<Lsn> pruning_;
   Lsn deleted_lsn_ = 0;  // It follows ShardArchive::pruned_lsn.
   bool is_log_readable_ = false;

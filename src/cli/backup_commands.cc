@@ -111,8 +111,8 @@ Status run_backup(const BackupArguments& arguments) {
 Status print_backup_status(const backup::ArchiveLocation& location) {
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(location));
   KEELKV_ASSIGN_OR_RETURN(const backup::Catalog catalog, backup::read_verified_catalog(archive));
-  const std::vector<backup::TimeRange> ranges = backup::list_restorable_ranges(catalog);
-  if (ranges.empty()) {
+  const std::vector<backup::TimeRange> archived_ranges = backup::list_restorable_ranges(catalog);
+  if (archived_ranges.empty()) {
     KEELKV_RETURN_IF_ERROR(backup::check_no_damage(catalog));
     return make_error(ErrorCode::kNotFound, "a shard still lacks its snapshot");
   }
@@ -120,6 +120,13 @@ Status print_backup_status(const backup::ArchiveLocation& location) {
     fmt::print("{:<9} {}\n", name, backup::format_timestamp(time));
   };
   fmt::print("cluster   {}\n", catalog.cluster_id);
+  const std::vector<backup::TimeRange> ranges = backup::list_ranges_without_loads(catalog);
+  if (ranges.empty() || ranges.back().latest < archived_ranges.back().latest)
+    print_time("loading", archived_ranges.back().latest);
+  if (ranges.empty()) {
+    KEELKV_RETURN_IF_ERROR(backup::check_no_damage(catalog));
+    return make_error(ErrorCode::kNotFound, "a migration was loading slots at every archived time");
+  }
   print_time("earliest", ranges.back().earliest);
   print_time("latest", ranges.back().latest);
   if (ranges.size() > 1) print_time("oldest", ranges.front().earliest);

@@ -56,8 +56,12 @@ bool reads_incomplete_slot(const CommandSpec& spec, const CommandContext& contex
 
 bool is_slot_incomplete(store::Transaction& transaction, Slot slot) {
   const store::Key entry = transaction.open_token(slot, store::kMigrationEntryName);
-  if (entry.get_string().size() <= store::kMigrationOriginOffset) return false;
-  ByteReader origin(entry.get_string().substr(store::kMigrationOriginOffset));
+  return is_entry_of_incomplete_slot(entry.get_string());
+}
+
+bool is_entry_of_incomplete_slot(std::string_view entry) {
+  if (entry.size() <= store::kMigrationOriginOffset) return false;
+  ByteReader origin(entry.substr(store::kMigrationOriginOffset));
   origin.read_varint();
   return origin.read_varint() == 0;
 }

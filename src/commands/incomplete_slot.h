@@ -7,5 +7,7 @@ namespace keelkv::commands {
 
 // Returns whether a migration has yet to load some keys of `slot`.
 bool is_slot_incomplete(store::Transaction& transaction, Slot slot);
+// Returns the same for the value of a slot's migration entry.
+bool is_entry_of_incomplete_slot(std::string_view entry);
 
 }  // namespace keelkv::commands

@@ -131,12 +131,14 @@ class Archive:
         }
 
     def wait_until_archived(self, timeout_s=30):
+        """While a migration is loading slots, the present is archived but not restorable."""
         now = time.time()
-        wait_until(
-            lambda: self.get_times().get("latest", 0) > now,
-            timeout_s,
-            "the archive to cover the present",
-        )
+
+        def is_archived():
+            times = self.get_times()
+            return times.get("loading", times.get("latest", 0)) > now
+
+        wait_until(is_archived, timeout_s, "the archive to cover the present")
 
     def check_key_count(self, time_text, expected_count):
         """Returns whether the archive has that many keys at the time, and a description."""
