@@ -25,7 +25,7 @@ Both timeouts are gone. At its start and after each reconnect, a copy records ev
 The first record of a later epoch exceeds every recorded end, so neither rule has to expire.
 
 The first version counted unsynced records too, and an independent model tester showed that one stalled disk then stopped a shard after a partition. A status now has the last position that the member has acknowledged.
-The rest of its log counts only while another member has restarted, or if it runs 0.3. `UnsyncedRecordOfStalledMemberBlocksNoElection` and the script `stalled_disk_blocks_election_after_partition` test that.
+The rest of its log counts only while another member has restarted or [missed time](resumed-member-hides-unsynced-record.md), or if it runs 0.3. `UnsyncedRecordOfStalledMemberBlocksNoElection` and the script `stalled_disk_blocks_election_after_partition` test that.
 
 Those two cases remain an outage, as `stalled_disk_blocks_election_after_log_restarts` shows. Ignoring the unsynced records would be unsafe, because the old leader can still commit them with an acknowledgement from before a revert.
 Trusting the acknowledged end once the stalled member has received the new `Prepare` has not been tried.

@@ -7,8 +7,10 @@ Log-a1 then acknowledged them, and stalled again. New copies elected a log witho
 
 **Cause.** A holder's unsynced records count only while another member has restarted. A resumed process has missed time, but has not restarted.
 
-**Status.** It is open. Counting `has_missed_time` as a restart in `ElectionGuard::may_hold_lost_commit` makes the scenario pass, but that change of an election rule has had no independent test.
+**Fix.** A member that has missed time counts as restarted.
 
-**Test.** `LogScenario.ElectionAfterResumptionWaitsForUnsyncedRecord` expects the violation.
+**Test.** `Suspension.ElectionAfterResumptionWaitsForUnsyncedRecord`, with a deliberate bug.
+
+**Cost.** A shard also waits for a stalled member that alone has the last record while another member has missed time.
 
 **A related lead** has only been read: after any revert, an append that reaches the holder later than its last status could commit in the same way.

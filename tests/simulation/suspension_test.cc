@@ -155,10 +155,8 @@ TEST_P(Suspension, MemberThatResumesFromImageNeedsThirdMember) {
 
 // The paused leader finds an acknowledgement that log-b1 has forgotten, and one that log-a1 has
 // sent after it has reported its acknowledged end.
-// This is an expected failure. See journal/resumed-member-hides-unsynced-record.md.
-TEST_F(LogScenario, ElectionAfterResumptionWaitsForUnsyncedRecord) {
-  expects_violation_ = true;
-  start();
+TEST_P(Suspension, ElectionAfterResumptionWaitsForUnsyncedRecord) {
+  start_with_bug("bug_ignore_unsynced_record_after_resumption");
   application_->set_workload_running(false);
   run_for(2s);
   get_log_node(kSiteB).resume_image_after(3s);

@@ -98,10 +98,15 @@ bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t
   if (!peer.status && !knows_latest_epoch_) return true;
   MemberReports other_reports = input.reports;
   other_reports[index] = nullptr;
-  // A leader may still count what a member had acknowledged before its restart.
-  const bool has_restarted_member = std::ranges::any_of(other_reports, [](const LogStatus* status) {
-    return status != nullptr && status->leader_epoch == 0;
-  });
+  // A leader may still count what a member had acknowledged before its restart or its resumption
+  // from a memory image.
+  bool has_restarted_member = false;
+  for (std::size_t other = 0; other < kMemberCount; ++other) {
+    if (other_reports[other] == nullptr) continue;
+    has_restarted_member |= other_reports[other]->leader_epoch == 0 ||
+                            (input.has_missed_time[other] &&
+                             !reach_injection_point("bug_ignore_unsynced_record_after_resumption"));
+  }
   const Position current_end = has_restarted_member && peer.status ? peer.status->end : Position{};
   return peer.is_checked_end_outdated ||
          std::max(peer.checked_end, current_end) > find_latest_end(input.membership, other_reports);
