@@ -17,7 +17,10 @@ Result<std::string> BulkSession::handle_frame(std::string_view frame) {
   return std::visit(
       [this]<typename Request>(const Request& alternative) -> Result<std::string> {
         auto response = handle_request(alternative);
-        if (!response) return std::unexpected(std::move(response).error());
+        if (!response) {
+          upload_.reset();  // Its file may fill the disk, and the client may close much later.
+          return std::unexpected(std::move(response).error());
+        }
         if constexpr (requires { typename Request::Response; }) {
           return encode_response(response);
         } else {

@@ -214,18 +214,19 @@ class LogNode final : private ProtocolHandler {
     catalog_.emplace(loop_, *storage_, *service_, node_.site,
                      [this] { environment_.request_poll(); });
     const config::SnapshotSettings& settings = configuration_.snapshots;
+    bulk_files_ = storage_->create_bulk_file_system();
     resources_.reset(new NodeResources{
         .context = context_,
         .file_system = *file_system_,
         .catalog = *catalog_,
         .snapshot_files = apply_pacing(
-            *file_system_,
+            *bulk_files_,
             {[this] { return snapshot_rate_.get_bytes_per_second(); }, kSnapshotRequestBytes,
              /*max_concurrent_requests=*/1,
              [this] { return kMinSnapshotRateFactor * snapshot_rate_.get_peak_append_rate(); }}),
         .rebuild_files = apply_pacing(
-            *file_system_, {[&settings] { return settings.max_rebuild_bytes_per_second; },
-                            kRebuildRequestBytes, /*max_concurrent_requests=*/2})});
+            *bulk_files_, {[&settings] { return settings.max_rebuild_bytes_per_second; },
+                           kRebuildRequestBytes, /*max_concurrent_requests=*/2})});
     bulk_server_.emplace(*resources_);
     synchronizer_.emplace(*resources_);
     segment_copier_.emplace(*resources_);
@@ -393,6 +394,7 @@ class LogNode final : private ProtocolHandler {
   InterruptCoreMonitor interrupt_cores_;
   ThreadDiskExecutor executor_;
   std::unique_ptr<DiskStorage> storage_;
+  std::unique_ptr<FileSystem> bulk_files_;
   PeerEnvironment environment_;
   std::unique_ptr<LogService> service_;
   std::atomic<bool> may_serve_logs_ = false;           // See LogService::is_checking_identity().

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "log/storage/bulk_file_system.h"
 
 namespace keelkv::log {
 
@@ -137,6 +138,11 @@ std::vector<SnapshotHandle> DiskStorage::list_open_snapshots(ShardId shard) cons
     }
   }
   return snapshots;
+}
+
+std::unique_ptr<FileSystem> DiskStorage::create_bulk_file_system() const {
+  return protect_deletion_space(file_system_, options_->journal_bytes,
+                                [this] { return writeback_.has_reserve(); });
 }
 
 StorageStatistics DiskStorage::get_statistics() const {

@@ -105,6 +105,10 @@ class DiskStorage final : public LogStorage {
   // Deletes a file that no log has adopted.
   void discard_file(std::string name) { options_->delete_file(std::move(name)); }
 
+  // Returns a thread-safe view of the files for snapshots and copied segments. See
+  // protect_deletion_space(). It must not outlive this object.
+  std::unique_ptr<FileSystem> create_bulk_file_system() const;
+
   StartKind get_start_kind() const { return start_kind_; }
   StorageStatistics get_statistics() const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "log/storage/bulk_file_system.h"
 
 namespace keelkv::log {
 namespace {
@@ -161,7 +162,8 @@ std::uint64_t WritebackScheduler::get_reservable_bytes() const {
 
 SpaceLevel WritebackScheduler::compute_space_level(const WritebackOutcome& outcome) const {
   if (!outcome.is_written ||
-      (!outcome.has_reserve && space_.free_bytes < journal_layout_.size_bytes / 4)) {
+      (!outcome.has_reserve &&
+       space_.free_bytes < compute_exhaustion_threshold_bytes(journal_layout_.size_bytes))) {
     return SpaceLevel::kExhausted;
   }
   if (!outcome.has_reserve || space_.free_bytes <= unused_headroom_bytes_) {

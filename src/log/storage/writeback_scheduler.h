@@ -36,6 +36,7 @@ class WritebackScheduler {
 
   SpaceLevel get_space_level() const { return space_level_; }
   bool is_disk_full() const { return space_level_ != SpaceLevel::kAvailable; }
+  bool has_reserve() const { return worker_->has_reserve(); }  // Thread-safe.
 
   // Returns how much a restart would replay: the journal, and the entries that it refers to.
   std::uint64_t get_replay_bytes() const;

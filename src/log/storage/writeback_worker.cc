@@ -63,8 +63,8 @@ Result<WritebackOutcome> WritebackWorker::run_job(const WritebackJob& job) {
   Status status = write_job(job);
   if (is_disk_full(status)) {
     reach_injection_point("reserve_file_released");
-    KEELKV_RETURN_IF_ERROR(file_system_.remove_file(kReserveName));
     has_reserve_ = false;
+    KEELKV_RETURN_IF_ERROR(file_system_.remove_file(kReserveName));
     status = write_job(job);
   } else if (status && !has_reserve_) {
     KEELKV_RETURN_IF_ERROR(create_reserve(job.headroom_bytes));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -50,6 +51,8 @@ class WritebackWorker {
   Result<WritebackOutcome> run_job(const WritebackJob& job);
   // Replaces the manifest with one that refers only to synced data.
   Status store_manifest(const Manifest& manifest) { return manifest_files_.store(manifest); }
+  // Thread-safe. Returns false before the space of the reserve file becomes free.
+  bool has_reserve() const { return has_reserve_; }
 
  private:
   Status write_job(const WritebackJob& job);
@@ -63,7 +66,7 @@ class WritebackWorker {
   ManifestFiles manifest_files_;
   std::uint64_t reserve_bytes_;
   std::size_t max_thread_count_;
-  bool has_reserve_ = false;
+  std::atomic<bool> has_reserve_ = false;
   // These stay open until they are synced, because Linux may forget the error of a closed file.
   std::map<std::string, std::unique_ptr<File>> unsynced_files_;
 };

@@ -548,6 +548,54 @@ TEST(SpaceLevelTest, SnapshotInProgressDoesNotMakeTheDiskFull) {
   node.kill_process();
 }
 
+class BulkFileSystemTest : public StorageTest {
+ protected:
+  // Fills the disk until the reserve file is deleted, and then leaves `free_bytes`.
+  void release_reserve(std::uint64_t free_bytes) {
+    disk.set_capacity(disk.get_used_bytes());
+    append_and_checkpoint();
+    disk.set_capacity(disk.get_used_bytes() + free_bytes);
+  }
+
+  void append_and_checkpoint() {
+    append_entries(kShard, 1, 1);
+    storage->request_checkpoint();
+    tick();
+  }
+
+  // Returns the size of a new file that grows until a write fails.
+  std::uint64_t write_until_full() {
+    const auto file_system = storage->create_bulk_file_system();
+    const auto file = file_system->open_file("bulk", {.create = true}).value();
+    std::uint64_t size = 0;
+    while (file->write(size, std::string(kBlockBytes, 'x'))) size += kBlockBytes;
+    return size;
+  }
+};
+
+TEST_F(BulkFileSystemTest, FileMayUseAllSpaceBesideTheReserve) {
+  disk.set_capacity(disk.get_used_bytes() + options.journal_bytes);
+  EXPECT_EQ(write_until_full(), options.journal_bytes);
+}
+
+TEST_F(BulkFileSystemTest, FileLeavesSpaceForDeletionsWithoutTheReserve) {
+  release_reserve(options.journal_bytes);
+  EXPECT_EQ(write_until_full(), options.journal_bytes / 8 * 5);
+  append_and_checkpoint();
+  EXPECT_EQ(storage->get_space_level(), SpaceLevel::kCritical);
+}
+
+TEST_F(BulkFileSystemTest, SmallFileFitsAtTheExhaustionThreshold) {
+  release_reserve(options.journal_bytes / 4);
+  EXPECT_EQ(write_until_full(), options.journal_bytes / 16);
+}
+
+TEST_F(BulkFileSystemTest, FileMayUseAllSpaceOfAnExhaustedDisk) {
+  const std::uint64_t free_bytes = (options.journal_bytes / 4) - kBlockBytes;
+  release_reserve(free_bytes);
+  EXPECT_EQ(write_until_full(), free_bytes);
+}
+
 TEST(WritebackTest, MergedWritesOfALargeBacklogKeepEveryEntry) {
   StorageFixture node;
   node.options.segment_bytes = 3 * kMiB;
