@@ -318,6 +318,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
 - [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
 - [removed-shard-released-before-upload.md](removed-shard-released-before-upload.md): The backup released a removed shard's log before its upload.
+- [write-during-whole-restore.md](write-during-whole-restore.md): A write with a token during a whole restore was lost or applied twice.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
 - [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.

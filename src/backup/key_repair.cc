@@ -168,6 +168,7 @@ Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
   restore.prepare_slot = [&](Slot slot, RebuiltShard& shard) {
     return tokens.examine_slot(slot, shard);
   };
+  restore.finish_preparation = [&] { return tokens.flush_archived_tokens(); };
   restore.report_key = [&](std::string_view name) { tokens.add_overwritten_key(name); };
   restore.open_target = [&] { return transfer::make_cluster_target(options.cluster); };
   if (restore.selector) {

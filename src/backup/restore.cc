@@ -259,18 +259,20 @@ class Restore {
     const SlotSet slots = claim_slots(offered_slots);
     KEELKV_RETURN_IF_ERROR(check_complete_slots(shard, slots));
     KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
+    for (Slot slot = 0; options_.prepare_slot && slot < kSlotCount; ++slot) {
+      if (slots[slot]) KEELKV_RETURN_IF_ERROR(options_.prepare_slot(slot, shard));
+    }
+    if (options_.only_prepares_slots) return {};
+    if (options_.finish_preparation) KEELKV_RETURN_IF_ERROR(options_.finish_preparation());
     std::uint64_t key_count = 0;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (!slots[slot]) continue;
-      if (options_.prepare_slot) KEELKV_RETURN_IF_ERROR(options_.prepare_slot(slot, shard));
-      if (options_.only_prepares_slots) continue;
       KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
         if (options_.selector && !options_.selector->matches_key(key.get_name())) return Status();
         ++key_count;
         return write_key(*importer, key);
       }));
     }
-    if (options_.only_prepares_slots) return {};
     KEELKV_RETURN_IF_ERROR(importer->finish());
     log_info("shard {}: {} keys", id, key_count);
     const std::lock_guard lock(mutex_);

@@ -27,6 +27,9 @@ struct RestoreOptions {
   std::function<void(std::string_view)> report_key;
   // If set, it is called from several threads, before any key of the slot is written.
   std::function<Status(Slot, RebuiltShard&)> prepare_slot;
+  // If set, it is called after `prepare_slot` for a shard's slots, and before their keys are
+  // written.
+  std::function<Status()> finish_preparation;
   // Calls `prepare_slot`, but writes nothing.
   bool only_prepares_slots = false;
 };

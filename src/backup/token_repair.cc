@@ -1,5 +1,7 @@
 #include "backup/token_repair.h"
 
+#include <set>
+
 #include "base/checksum.h"
 #include "base/slot_tags.h"
 #include "server/executor/idempotency_token.h"
@@ -160,25 +162,41 @@ Status TokenRepair::find_slots_with_tokens() {
   return {};
 }
 
-Status TokenRepair::visit_tokens(Slot slot, const std::function<void(Token)>& visit) {
-  std::string cursor = "0";
-  do {
-    KEELKV_ASSIGN_OR_RETURN(const resp::Reply page,
-                            client_.execute_on_key(make_scan_request(slot, cursor).command));
-    if (page.elements.size() != 2 || page.elements[1].elements.size() % kFieldsPerToken != 0) {
-      return make_error(ErrorCode::kInvalidArgument, "the reply to TOKENSCAN is not a page");
+// Continues each of `scans` to the end of its slot.
+Status TokenRepair::visit_tokens(std::vector<client::Request> scans,
+                                 const std::function<void(Token)>& visit) {
+  while (!scans.empty()) {
+    const auto batch_begin =
+        scans.end() - std::min<std::ptrdiff_t>(std::ssize(scans), kRequestsPerBatch);
+    const std::vector<client::Request> batch(batch_begin, scans.end());
+    scans.erase(batch_begin, scans.end());
+    KEELKV_ASSIGN_OR_RETURN(const auto pages, client_.execute_idempotent(batch));
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      const resp::Reply& page = pages[index];
+      const Slot slot = batch[index].slot;
+      if (page.elements.size() != 2 || page.elements[1].elements.size() % kFieldsPerToken != 0) {
+        return make_error(ErrorCode::kInvalidArgument, "the reply to TOKENSCAN is not a page");
+      }
+      if (page.elements[0].text != "0")
+        scans.push_back(make_scan_request(slot, page.elements[0].text));
+      for (std::span fields = page.elements[1].elements; !fields.empty();
+           fields = fields.subspan(kFieldsPerToken)) {
+        const auto version = static_cast<std::uint8_t>(fields[2].integer);
+        // The entries of a migration share the table.
+        if (version == 0) continue;
+        visit({slot, fields[0].text, version, fields[3].integer,
+               decode_scope(fields[1].text, version)});
+      }
     }
-    cursor = page.elements[0].text;
-    for (std::span fields = page.elements[1].elements; !fields.empty();
-         fields = fields.subspan(kFieldsPerToken)) {
-      const auto version = static_cast<std::uint8_t>(fields[2].integer);
-      // The entries of a migration share the table.
-      if (version == 0) continue;
-      visit({slot, fields[0].text, version, fields[3].integer,
-             decode_scope(fields[1].text, version)});
-    }
-  } while (cursor != "0");
+  }
   return {};
+}
+
+// The request that an import or restore has fenced may still arrive, so this token has to stay.
+bool TokenRepair::is_fence_token(const Token& token) {
+  return token.scope && std::ranges::equal(token.scope->key_hashes,
+                                           std::array{TokenScope::compute_hash(
+                                               client::make_fence_key(token.slot), token.version)});
 }
 
 void TokenRepair::add_selected_key(std::string_view name) {
@@ -209,9 +227,8 @@ void TokenRepair::add_own_token(std::string_view token) {
 
 void TokenRepair::add_overwritten_key(std::string_view name) {
   const std::lock_guard lock(mutex_);
-  if (!selector_ && !is_key_of_later_token(name)) return;
-  overwritten_keys_.add_key(name);
   slots_with_overwritten_keys_.set(get_key_slot(name));
+  if (selector_ || is_key_of_later_token(name)) overwritten_keys_.add_key(name);
 }
 
 bool TokenRepair::is_overwritten(std::string_view name) {
@@ -239,7 +256,7 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
   const std::lock_guard lock(mutex_);
   Deadlines deadlines;
   if (selected_tag_ || slots_with_tokens_[slot]) {
-    KEELKV_RETURN_IF_ERROR(visit_tokens(slot, [&](Token token) {
+    KEELKV_RETURN_IF_ERROR(visit_tokens({make_scan_request(slot, "0")}, [&](Token token) {
       deadlines[token.name] = token.deadline;
       examine_token(std::move(token), shard);
     }));
@@ -248,11 +265,15 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
   return restore_archived_tokens(slot, shard, deadlines);
 }
 
+Status TokenRepair::flush_archived_tokens() {
+  const std::lock_guard lock(mutex_);
+  return flush_requests();
+}
+
 void TokenRepair::mark_examined(const Token& token) {
-  if (!selector_) return;
-  examined_tokens_.emplace(token.name, token.deadline);
+  examined_tokens_.insert(compute_checksum(token.name, token.deadline));
   if (const auto reference = find_reference(token.name, token.version))
-    examined_tokens_.emplace(reference->name, token.deadline);
+    examined_tokens_.insert(compute_checksum(reference->name, token.deadline));
 }
 
 void TokenRepair::add_if_unarchived(Token token) {
@@ -264,11 +285,7 @@ void TokenRepair::add_if_unarchived(Token token) {
 }
 
 void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
-  // The request that an earlier import or restore has fenced may still arrive.
-  if (token.scope && std::ranges::equal(token.scope->key_hashes,
-                                        std::array{TokenScope::compute_hash(
-                                            client::make_fence_key(token.slot), token.version)}))
-    return;
+  if (is_fence_token(token)) return;
   const Coverage coverage = compute_coverage(token);
   if (coverage != Coverage::kNone) mark_examined(token);
   const bool is_archived = shard.read_database([&](store::Transaction& transaction) {
@@ -319,13 +336,12 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
                             value.encode(), std::to_string(token.deadline), "NX"}});
     }
   }
-  // A cluster serves during a repair, so there the tokens precede their keys.
+  // With a selector, the scan of a later slot has to see what a reference has stored there.
   return flush_requests(selector_ ? 0 : kRequestsPerBatch);
 }
 
 Status TokenRepair::invalidate_undone_tokens() {
   const std::lock_guard lock(mutex_);
-  KEELKV_RETURN_IF_ERROR(flush_requests());
   for (const Token& token : later_tokens_) {
     if (compute_coverage(token) != Coverage::kNone)
       KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/true));
@@ -344,7 +360,7 @@ Status TokenRepair::finish() {
     ++counts_.invalidated_count;
     KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/true));
   }
-  if (selector_) KEELKV_RETURN_IF_ERROR(invalidate_concurrent_tokens());
+  KEELKV_RETURN_IF_ERROR(invalidate_concurrent_tokens());
   for (const Token& token : later_tokens_) {
     const Coverage coverage = compute_coverage(token);
     if (coverage == Coverage::kNone) continue;
@@ -362,18 +378,20 @@ Status TokenRepair::invalidate_concurrent_tokens() {
   std::vector<Token> tokens;
   const auto collect_token = [&](Token token) {
     const auto is_overwritten_hash = [&](std::uint64_t hash) {
-      return overwritten_keys_.has_hash(token, hash);
+      // A whole restore does not keep the hashes of all keys, which could exceed a shard's memory.
+      return !selector_ || overwritten_keys_.has_hash(token, hash);
     };
     if (token.scope && std::ranges::any_of(token.scope->key_hashes, is_overwritten_hash) &&
-        !examined_tokens_.contains({token.name, token.deadline}) &&
-        !own_token_names_.contains(token.name)) {
+        !examined_tokens_.contains(compute_checksum(token.name, token.deadline)) &&
+        !is_fence_token(token) && !own_token_names_.contains(token.name)) {
       tokens.push_back(std::move(token));
     }
   };
+  std::vector<client::Request> scans;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (slots_with_overwritten_keys_[slot])
-      KEELKV_RETURN_IF_ERROR(visit_tokens(slot, collect_token));
+    if (slots_with_overwritten_keys_[slot]) scans.push_back(make_scan_request(slot, "0"));
   }
+  KEELKV_RETURN_IF_ERROR(visit_tokens(std::move(scans), collect_token));
   for (const Token& token : tokens)
     KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/true));
   counts_.invalidated_count += tokens.size();
@@ -406,7 +424,15 @@ Status TokenRepair::flush_requests(std::size_t min_count) {
 
 // A selected key that exists neither in the archived state nor in the cluster counts as repaired.
 TokenRepair::Coverage TokenRepair::compute_coverage(const Token& token) const {
-  if (covers_all_keys_) return Coverage::kAll;
+  if (covers_all_keys_) {
+    // A surviving key was created during the restore, by this token's write or by another one.
+    const auto is_surviving = [&](std::uint64_t hash) {
+      return surviving_keys_.has_hash(token, hash);
+    };
+    return token.scope && std::ranges::any_of(token.scope->key_hashes, is_surviving)
+               ? Coverage::kSome
+               : Coverage::kAll;
+  }
   if (!token.scope) return Coverage::kUnknown;
   const TokenScope& scope = *token.scope;
   const bool are_all_selected =

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <mutex>
-#include <set>
 
 #include "backup/key_repair.h"
 #include "backup/shard_rebuild.h"
@@ -36,6 +35,9 @@ class TokenRepair {
   // Call this before any key of `slot` is restored from `shard`, so that the token of a write that
   // survives the repair is never removed.
   Status examine_slot(Slot slot, RebuiltShard& shard);
+  // Call this after examine_slot(), and before any key of that slot is restored. Otherwise a resend
+  // could apply to a restored key that already has its write.
+  Status flush_archived_tokens();
   // Makes the repair leave one of its own tokens alone.
   void add_own_token(std::string_view token);
   // The repair replaces or deletes this key.
@@ -43,7 +45,7 @@ class TokenRepair {
   // The answer is right for selected keys. Without a selector, it is right for the keys of tokens.
   bool is_overwritten(std::string_view name);
   // Returns whether add_surviving_key() can change the result.
-  bool needs_surviving_keys() const { return !covers_all_keys_ && !later_tokens_.empty(); }
+  bool needs_surviving_keys() const { return !later_tokens_.empty(); }
   // The repair leaves this selected key as it is, although the archived state lacks it.
   void add_surviving_key(std::string_view name);
   // A pattern may match any key of an unarchived write, until the name of that key is found.
@@ -95,7 +97,8 @@ class TokenRepair {
   Status find_slots_with_tokens();
   void find_max_token_version();
   Status fence_earlier_runs();
-  Status visit_tokens(Slot slot, const std::function<void(Token)>& visit);
+  Status visit_tokens(std::vector<client::Request> scans, const std::function<void(Token)>& visit);
+  static bool is_fence_token(const Token& token);
   bool is_key_of_later_token(std::string_view name) const;
   Coverage compute_coverage(const Token& token) const;
   void mark_examined(const Token& token);
@@ -109,7 +112,7 @@ class TokenRepair {
   const std::optional<KeySelector> selector_;
   const std::optional<std::string_view> selected_tag_;
   const bool has_pattern_;
-  // This is true if the whole archive is restored into a cluster without keys.
+  // This is true if the whole archive is restored into a cluster that had no keys in connect().
   bool covers_all_keys_ = false;
   std::uint8_t max_token_version_ = commands::TokenValue::kWideScopeVersion;
   SlotSet slots_with_tokens_ = ~SlotSet();
@@ -129,8 +132,8 @@ class TokenRepair {
   // The archive lacks the writes of these tokens, and no key of theirs is known to be selected.
   std::vector<Token> unarchived_tokens_;
   KeyHashes unresolved_keys_;
-  // These are the names and deadlines of the tokens that preceded the repair of their keys.
-  std::set<std::pair<std::string, UnixMilliseconds>> examined_tokens_;
+  // These are the hashed names and deadlines of the tokens that preceded the repair of their keys.
+  absl::flat_hash_set<std::uint64_t> examined_tokens_;
   absl::flat_hash_set<std::string> own_token_names_;
   std::vector<client::Request> requests_;
   TokenCounts counts_;

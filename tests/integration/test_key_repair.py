@@ -275,14 +275,14 @@ def test_partly_undone_request_is_neither_replayed_nor_repeated(cluster, archive
 
 
 class PayingProxy(RecordingProxy):
-    """Executes `payment` just before it forwards the first RESTORE."""
+    """Executes `payment` just before it forwards the first request with `trigger`."""
 
-    def __init__(self, cluster, payment):
+    def __init__(self, cluster, payment, trigger=b"RESTORE"):
         super().__init__(cluster.wait_for_primary()["address"])
-        self._cluster, self._payments = cluster, [payment]
+        self._cluster, self._payments, self._trigger = cluster, [payment], trigger
 
     def inspect_recording(self, recording):
-        if b"RESTORE" in recording and self._payments:
+        if self._trigger in recording and self._payments:
             execute_all(self._cluster, self._payments.pop())
 
 
@@ -298,6 +298,50 @@ def test_write_that_a_running_repair_undoes_is_not_confirmed_again(cluster, arch
         with pytest.raises(ReplyError, match="a repair has undone"):
             primary.execute(*payment)
         assert primary.execute("MGET", "{p}:gold", "{p}:created") == ["1000", None]
+
+
+def resend_payment(cluster, payment):
+    """Returns whether the resend was confirmed, and the value of its key afterwards."""
+    with cluster.create_client() as client:
+        try:
+            client.execute(*payment)
+        except ReplyError as error:
+            assert "a repair has undone" in str(error)
+            return False, client.execute("GET", payment[3])
+        return True, client.execute("GET", payment[3])
+
+
+def test_write_that_a_whole_restore_undoes_is_not_confirmed_again(cluster, archive):
+    execute_all(cluster, ("SET", "{p}:gold", 1000))
+    restore_time = record_time()
+    run_backup_once(cluster, archive)
+    payment = make_payment("{p}a", "{p}:gold")
+    with PayingProxy(cluster, payment) as proxy:
+        repair_keys(archive, proxy, restore_time)
+    assert resend_payment(cluster, payment) in [(False, "1000"), (True, "1100")]
+
+
+def test_write_during_a_restore_into_an_empty_cluster_applies_once(cluster, archive):
+    execute_all(cluster, ("SET", "{p}:gold", 1000))
+    restore_time = record_time()
+    run_backup_once(cluster, archive)
+    execute_all(cluster, ("DEL", "{p}:gold"))
+    payment = make_payment("{p}a", "{p}:created")
+    with PayingProxy(cluster, payment, b"TOKENSCAN") as proxy:
+        repair_keys(archive, proxy, restore_time)
+    assert resend_payment(cluster, payment)[1] == "100"
+
+
+def test_archived_write_that_is_resent_during_a_whole_restore_applies_once(start_cluster, archive):
+    cluster, new_cluster = start_cluster(), start_cluster()
+    payment = make_payment("{p}a", "{p}:gold")
+    execute_all(cluster, ("SET", "{p}:gold", 1000), payment)
+    restore_time = record_time()
+    run_backup_once(cluster, archive)
+    # Only the TOKENSET of the payment contains its reply.
+    with PayingProxy(new_cluster, payment, b":1100\r\n") as proxy:
+        repair_keys(archive, proxy, restore_time)
+    assert resend_payment(new_cluster, payment)[1] == "1100"
 
 
 @pytest.mark.parametrize("selection", [("--key", "{p}:reward"), ("--match", "*:reward"), ()])
