@@ -196,6 +196,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
+- [sanitizer-test-failures.md](sanitizer-test-failures.md): two tests failed by chance under ThreadSanitizer.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
 - [drifted-member.md](drifted-member.md): A member whose clock had drifted blocked an election.

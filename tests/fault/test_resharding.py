@@ -1,6 +1,7 @@
 """Resharding under load loses nothing, wherever its source, target or controller fails."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -17,16 +18,21 @@ from harness import (
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 SOURCE_STEPS = ("started", "streaming", "freezing", "frozen", "finishing")
 TARGET_STEPS = ("started", "importing", "taking_ownership", "owned")
+CONTROLLER_CRASH_POINT = "controller_before_planned_change"
 CRASH_POINTS = [
     *(f"move_source_{step}" for step in SOURCE_STEPS),
     *(f"move_target_{step}" for step in TARGET_STEPS),
-    "controller_before_planned_change",
+    CONTROLLER_CRASH_POINT,
 ]
 
 
 def reshard(cluster, shard_count):
     addresses = ",".join(cluster.seed_addresses)
     cluster.run_cluster("reshard", "--shards", shard_count, address=addresses)
+
+
+def is_reply_lost(error):
+    return re.search("closed by the peer|reset by peer|UNCERTAIN", str(error)) is not None
 
 
 def list_slot_counts(cluster):
@@ -121,7 +127,16 @@ def test_node_crashes_during_a_move(start_cluster, start_load, crash_point):
 
         resharding = executor.submit(reshard, cluster, 2)
         wait_until(restart_crashed_nodes, "resharding ends", timeout_s=180)
-        resharding.result()
+        # The controller plans its first change 2 ms after the request, and can crash before the
+        # reply has left. The command then fails, but the cluster must still finish the change.
+        if crash_point == CONTROLLER_CRASH_POINT and is_reply_lost(resharding.exception()):
+            wait_until(
+                lambda: restart_crashed_nodes() and list_slot_counts(cluster) == [8192] * 2,
+                "resharding ends without its command",
+                timeout_s=180,
+            )
+        else:
+            resharding.result()
 
     assert crash_count > 0
     wait_until(lambda: list_slot_counts(cluster) == [8192] * 2, "two shards own equal shares")
