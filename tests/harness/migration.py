@@ -12,7 +12,11 @@ from harness.peers import HAS_CURRENT_PEERS, REFERENCE_SERVER
 from harness.ports import PortRange
 from harness.processes import run_keelkv
 from harness.resp import Connection, is_listening
-from harness.waiting import wait_until
+from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
+
+# A load commits four records for each slot. Under TSan, the primary spends 40 s of CPU time on it.
+IS_SANITIZED = "ASAN_OPTIONS" in os.environ or "TSAN_OPTIONS" in os.environ
+LOAD_TIMEOUT_S = 300 if IS_SANITIZED else DEFAULT_TIMEOUT_S
 
 
 class Target(Protocol):
@@ -114,15 +118,15 @@ class Migration:
     def read_log(self, log_name: str = "import") -> str:
         return (self._directory / f"{log_name}.log").read_text()
 
-    def wait_for_output(self, pattern: str) -> None:
+    def wait_for_output(self, pattern: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         def has_output() -> bool:
             assert self.process.poll() is None, self.read_log()
             return re.search(pattern, self.read_log()) is not None
 
-        wait_until(has_output, f"the import prints {pattern}")
+        wait_until(has_output, f"the import prints {pattern}", timeout_s)
 
     def wait_until_following(self) -> None:
-        self.wait_for_output(r"Following (\d+) of \1 shards")
+        self.wait_for_output(r"Following (\d+) of \1 shards", LOAD_TIMEOUT_S)
 
     def wait_for_writes(self) -> None:
         self.wait_for_output(r"Following (\d+) of \1 shards.* [1-9]\d* writes applied")
