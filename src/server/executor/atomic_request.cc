@@ -113,14 +113,19 @@ struct RequestRun {
       return is_omitted_from_token(*command.spec, stored.version);
     };
     std::string_view replies = stored.reply;
-    if (std::ranges::none_of(request.block, is_omitted)) return reply.write_raw(replies);
+    // AUTH and HELLO have a stored reply, but must also take effect on this connection.
+    const auto is_executed = [&](const QueuedCommand& command) {
+      return is_omitted(command) || command.spec->has_flag(commands::kNoAuth);
+    };
+    if (std::ranges::none_of(request.block, is_executed)) return reply.write_raw(replies);
     for (const QueuedCommand& command : request.block) {
-      if (is_omitted(command)) {
+      const std::size_t reply_bytes =
+          is_omitted(command) ? 0 : resp::ReplyFramer().find_reply_end(replies).byte_count;
+      if (is_executed(command)) {
         environment.execute_nested_command(*command.spec, command.arguments.get(), &transaction);
-        continue;
+      } else {
+        reply.write_raw(replies.substr(0, reply_bytes));
       }
-      const std::size_t reply_bytes = resp::ReplyFramer().find_reply_end(replies).byte_count;
-      reply.write_raw(replies.substr(0, reply_bytes));
       replies.remove_prefix(reply_bytes);
     }
   }
