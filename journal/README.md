@@ -173,6 +173,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [concurrent-stores-all-refused.md](concurrent-stores-all-refused.md): Concurrent large writes were all refused, although one would have fitted.
 - [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
 - [connection-state-within-transaction.md](connection-state-within-transaction.md): Bug: a transaction's commands ignored its AUTH and SUBSCRIBE.
+- [copied-expired-field.md](copied-expired-field.md): A live migration lost a write to an expired field of a copied hash.
 - [copy-caught-up-with-empty-member.md](copy-caught-up-with-empty-member.md): A starting copy served an empty state.
 - [corrupt-only-snapshot.md](corrupt-only-snapshot.md): A corrupt snapshot blocked the rebuild from three complete logs.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
@@ -324,6 +325,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
 - [replaced-machine-resumes.md](replaced-machine-resumes.md): A replaced machine resumed and stopped shards.
 - [replaced-password-forces-recovery.md](replaced-password-forces-recovery.md): A replaced password authorized a forced recovery.
+- [replayed-auth.md](replayed-auth.md): A replayed block confirmed AUTH without executing it.
 - [replica-expires-moved-key.md](replica-expires-moved-key.md): A replica expired a key that the new owner had renewed.
 - [reply-off-sends-queued.md](reply-off-sends-queued.md): CLIENT REPLY OFF sent QUEUED for a subscription command.
 - [resent-block-loses-watch.md](resent-block-loses-watch.md): Stock clients resent a transaction without its WATCH (partly open).

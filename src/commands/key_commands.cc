@@ -79,6 +79,15 @@ void check_database_index(std::string_view argument) {
   throw_error("ERR source and destination objects are the same");
 }
 
+// Valkey's COPY omits expired fields, and its replication stream does not say which ones.
+void refuse_copy_of_expiring_fields(CommandContext& context) {
+  constexpr std::int64_t kMaxSourceClockLeadMs = 1000;
+  const store::Hash* const hash = context.transaction.open(context.arguments[1]).get_hash();
+  if (hash == nullptr || hash->get_deadline_count() == 0) return;
+  if (hash->count_deadlines_before(context.transaction.get_now_ms() + kMaxSourceClockLeadMs) > 0)
+    throw_error("AMBIGUOUS only the source knows which fields had expired");
+}
+
 void execute_copy(CommandContext& context) {
   bool replaces_destination = false;
   for (ArgumentReader reader(context.arguments, 3); reader.has_next();) {
@@ -91,6 +100,7 @@ void execute_copy(CommandContext& context) {
     }
   }
   if (context.arguments[1] == context.arguments[2]) throw_same_object_error();
+  if (context.is_replicated) refuse_copy_of_expiring_fields(context);
   const Key source = context.transaction.open_without_value(context.arguments[1]);
   Key destination = context.transaction.open_without_value(context.arguments[2]);
   const bool is_allowed = source.exists() && (replaces_destination || !destination.exists());
