@@ -132,6 +132,14 @@ class KeyComparer {
   client::ClusterClient target_;
 };
 
+// Addresses are not compared, because each site of KeelKV lists its own. A SCAN cursor of KeelKV is
+// valid on every copy of its shard.
+bool has_equal_shards(const client::ClusterClient& left, const client::ClusterClient& right) {
+  return std::ranges::all_of(left.list_first_slots(), [&](Slot slot) {
+    return left.get_shard_slots(slot) == right.get_shard_slots(slot);
+  });
+}
+
 void add_difference(Comparison& comparison, std::string difference) {
   if (!difference.ends_with(kLowerDeliveryCounts)) {
     comparison.differences.push_back(std::move(difference));
@@ -179,7 +187,9 @@ Result<Comparison> compare_sides(const Options& options) {
         KEELKV_RETURN_IF_ERROR(transfer::scan_shard(client, scan.slot, visit_page));
         // The scans could have missed keys.
         KEELKV_RETURN_IF_ERROR(client.refresh_topology());
-        if (client.get_primaries() == first_comparer.get_client(scan.is_source).get_primaries())
+        const client::ClusterClient& first_client = first_comparer.get_client(scan.is_source);
+        if (scan.is_source ? client.get_primaries() == first_client.get_primaries()
+                           : has_equal_shards(client, first_client))
           return {};
         return make_error(ErrorCode::kUnavailable,
                           "a primary or a slot moved during the comparison");
