@@ -225,6 +225,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [finalization-through-old-node.md](finalization-through-old-node.md): Finalization reported success through an old node.
 - [first-election-ignored-slow-nodes.md](first-election-ignored-slow-nodes.md): A new copy's election ignored a running holder.
 - [first-tracker-misses-write.md](first-tracker-misses-write.md): Bug: a port's first tracking client missed an uncommitted write.
+- [flush-during-first-freeze.md](flush-during-first-freeze.md): FLUSHALL that waited for a freeze left the moved keys.
 - [flush-of-many-scripts.md](flush-of-many-scripts.md): SCRIPT FLUSH failed with many scripts.
 - [force-request-expires-during-replay.md](force-request-expires-during-replay.md): A forced recovery expired while its copy replayed the log.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
@@ -406,6 +407,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [unreported-xread.md](unreported-xread.md): Bug: an XREAD with `$` that had not blocked yet skipped the entries of a failover.
 - [users-with-many-patterns.md](users-with-many-patterns.md): Users with many key patterns made ACL changes time out.
 - [verify-misses-differences.md](verify-misses-differences.md): `migration verify` missed two kinds of difference.
+- [verify-with-several-sites.md](verify-with-several-sites.md): `migration verify` failed with the addresses of several sites.
 - [wait-counts-deposed-primary.md](wait-counts-deposed-primary.md): WAIT counted a deposed primary.
 - [wait-counts-diverged-replica.md](wait-counts-diverged-replica.md): WAIT counted a replica of a discarded log.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.

@@ -78,6 +78,7 @@ def test_frozen_slot_stops_keyless_transactions_but_not_replica_reads(start_clus
             return isinstance(primary.execute_pipeline([("GET", frozen_key)])[0], ReplyError)
 
         wait_until(is_frozen, f"the slot of {frozen_key} is frozen")
+        primary.execute("CLUSTER", "SLOTS")  # FLUSHALL is refused if the new shard is unknown.
         transaction = [("MULTI",), ("SET", served_key, "new"), ("FLUSHALL",), ("EXEC",)]
         assert primary.execute_pipeline(transaction)[-1].code == "CLUSTERDOWN"
         assert primary.execute("GET", served_key) == "old"

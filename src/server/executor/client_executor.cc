@@ -44,6 +44,16 @@ shard::MoveId get_finished_move_limit(const control::Topology& topology) {
   return topology.moving_slots.none() ? topology.next_move_id : 0;
 }
 
+// Shard ids only grow, so the result changes whenever CLUSTER SLOTS lists another shard.
+std::pair<std::size_t, ShardId> get_listed_shard_count_and_last_id(
+    const control::Topology& topology) {
+  std::pair<std::size_t, ShardId> result;
+  for (const control::ShardRoute& route : topology.shards) {
+    if (!route.slots.empty()) result = {result.first + 1, route.id};
+  }
+  return result;
+}
+
 // Returns the last move that changed the slots of the port's shard, or nothing while it is unknown.
 std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port) {
   if (port.get_role() == shard::Role::kLoading) return std::nullopt;
@@ -72,6 +82,7 @@ bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional
 ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id) : RequestRunner(port, id) {
   port.clients_.emplace_hint(port.clients_.end(), id, this);
   known_move_id_ = find_last_move_id(port);
+  mark_shards_as_reported();
 }
 
 ClientExecutor::~ClientExecutor() {
@@ -300,8 +311,9 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
   const std::optional<shard::MoveId> move_id = find_last_move_id(port);
   if (!known_move_id_) known_move_id_ = move_id;
   if (std::ranges::count(kKeyspaceCommands, spec.name) == 0) {
-    if (move_id && std::ranges::count(kTopologyCommands, spec.name) > 0)
-      mark_moves_as_reported(*move_id);
+    if (std::ranges::count(kTopologyCommands, spec.name) == 0) return true;
+    if (move_id) mark_moves_as_reported(*move_id);
+    mark_shards_as_reported();
     return true;
   }
   FanOutRegistry* const fan_outs = port.get_context().fan_outs;
@@ -314,10 +326,15 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
       return false;
     }
     mark_moves_as_reported(*move_id);
+    mark_shards_as_reported();
     known_move_limit_ = get_finished_move_limit(port.get_topology());
     return reject_request(&spec, kMissedMoveError);
   }
-  if (fan_outs == nullptr || (spec.name == "scan" && arguments[1] != "0")) return true;
+  if (spec.name == "scan" && arguments[1] != "0") return true;
+  // The request may wait for a move, which does not wait for a client that omits its target.
+  if (mark_shards_as_reported() && !port.get_topology().growing_shards.empty())
+    return reject_request(&spec, kMissedMoveError);
+  if (fan_outs == nullptr) return true;
   has_recorded_fan_out_ = true;
   const FanOutKey key = make_fan_out_key(get_info(), spec.name);
   const shard::MoveId move_limit = get_finished_move_limit(port.get_topology());
@@ -332,6 +349,11 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
 void ClientExecutor::mark_moves_as_reported(shard::MoveId last_move_id) {
   known_move_id_ = last_move_id;
   has_unconfirmed_fan_out_ = false;
+}
+
+bool ClientExecutor::mark_shards_as_reported() {
+  const auto listed = get_listed_shard_count_and_last_id(get_port_executor().get_topology());
+  return std::exchange(known_shard_count_and_last_id_, listed) != listed;
 }
 
 void ClientExecutor::handle_fan_out_confirmation(shard::MoveId move_id, bool is_confirmed) {

@@ -71,6 +71,8 @@ class ClientExecutor : public RequestRunner {
   // PortExecutor::confirm_fan_out().
   bool require_known_moves(const commands::CommandSpec& spec, commands::Arguments arguments);
   void mark_moves_as_reported(shard::MoveId last_move_id);
+  // Returns whether the shards in CLUSTER SLOTS have changed since the previous call.
+  bool mark_shards_as_reported();
   [[gnu::cold]] void report_to_monitors(const commands::CommandSpec& spec,
                                         commands::Arguments arguments);
 
@@ -80,6 +82,7 @@ class ClientExecutor : public RequestRunner {
   std::optional<shard::MoveId> known_move_id_;
   // A refusal on this connection has followed the cluster's moves with lower ids.
   shard::MoveId known_move_limit_ = 0;
+  std::pair<std::size_t, ShardId> known_shard_count_and_last_id_;
   bool has_recorded_fan_out_ = false;
   bool has_unconfirmed_fan_out_ = false;
   bool has_checked_moves_ = false;  // This describes the current request.
