@@ -268,7 +268,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [leader-waits-for-unverified-refill.md](leader-waits-for-unverified-refill.md): A leader without a quorum prevented a forced recovery.
 - [lifetime-check-attempts.md](lifetime-check-attempts.md): The check of a deliberate lifetime bug had one attempt instead of twenty.
 - [log-disk-filled-by-failing-snapshot.md](log-disk-filled-by-failing-snapshot.md): A snapshot that did not fit took the space that deletions need.
-- [log-outruns-first-snapshot.md](log-outruns-first-snapshot.md): A fast writer fills the log disks before the first snapshot (open).
+- [log-outruns-first-snapshot.md](log-outruns-first-snapshot.md): A fast writer filled the log disks before the first snapshot.
 - [lowered-lease-duration.md](lowered-lease-duration.md): Lowering the lease duration allowed a stale read.
 - [migration-abort-status.md](migration-abort-status.md): The import exited with 0 after an abort.
 - [migration-failed-reload.md](migration-failed-reload.md): A failed reload deleted a complete copy.

@@ -250,5 +250,5 @@ A model that did not write the first change read it. The second has had no revie
 
 | Change | Verdict | Reason |
 |---|---|---|
-| `test_deleting_half_of_the_keys_recovers` treats its timeout as an expected failure if no log member has a snapshot | Weaker | That is [an open bug](log-outruns-first-snapshot.md), but any other cause of a missing first snapshot would be hidden too. The new branch has not been seen to run. |
+| `test_deleting_half_of_the_keys_recovers` treats its timeout as an expected failure if no log member has a snapshot | Weaker | That was [an open bug](log-outruns-first-snapshot.md), but any other cause of a missing first snapshot would be hidden too. The branch was removed with the fix of that bug. |
 | The forwarding simulation accepts the refusal of a publisher after `UNCERTAIN` | Not reviewed | The refusal is documented, and the simulator checks that the write never applies. |

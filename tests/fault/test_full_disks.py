@@ -56,12 +56,7 @@ def test_deleting_half_of_the_keys_recovers(start_cluster, command):
         key_count = fill_disks(connection)
         for index in range(0, key_count, 2):
             assert connection.execute(command[0], f"key{index}", *command[1:]) == 1
-        try:
-            wait_until_writable(connection)
-        except TimeoutError:
-            if not any(member["snapshot_lsn"] for member in cluster.get_shard()["log_members"]):
-                pytest.xfail("journal/log-outruns-first-snapshot.md")
-            raise
+        wait_until_writable(connection)
         for index in range(1, key_count, 2):
             assert connection.execute("GET", f"key{index}") == make_value(index)
     assert cluster.get_shard()["epoch"] == epoch

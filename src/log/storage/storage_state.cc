@@ -155,8 +155,11 @@ std::uint64_t StorageState::estimate_snapshot_headroom(std::uint64_t disk_bytes)
   std::uint64_t headroom = 0;
   for (const auto& [shard, log] : logs_) {
     const std::uint64_t old_bytes = log->get_snapshot() ? log->get_snapshot()->section_bytes : 0;
-    headroom = std::max(
-        headroom, old_bytes + std::min(log->estimate_bytes_after_snapshot(), max_growth_bytes));
+    const std::uint64_t new_bytes = log->estimate_bytes_after_snapshot();
+    // If the entries are all new data, a snapshot must still fit once half of the data is deleted.
+    // The part above a half is for the writes in flight and the records of the deletions.
+    const std::uint64_t min_bytes = (old_bytes + new_bytes) / 3 * 2;
+    headroom = std::max({headroom, old_bytes + std::min(new_bytes, max_growth_bytes), min_bytes});
   }
   return headroom;
 }

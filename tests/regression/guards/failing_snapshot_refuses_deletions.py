@@ -30,11 +30,12 @@ SETTINGS = [
 
 
 def shrink_disks(cluster):
-    # The restart has to write this entry to a segment, for which it deletes the reserve file.
-    cluster.write_key("last", "x" * 10_000)
     cluster.wait_until_replicated()
     disk_bytes = JOURNAL_BYTES + cluster.get_shard()["log_bytes"] + FREE_BYTES
     cluster.run_local("kill", *LOG_NODES)
+    # A node would delete the file itself, but only at its next segment write.
+    for name in LOG_NODES:
+        (cluster.get_log_directory(name) / "reserve").unlink()
     path = Path(cluster.directory) / "keelkv.toml"
     path.write_text(path.read_text().replace("999MiB", f"{disk_bytes >> 10}KiB"))
     cluster.run_local("start", *LOG_NODES)

@@ -372,6 +372,13 @@ TEST_F(StorageTest, FillingDiskRefusesAppendsAndStillTakesASnapshot) {
   EXPECT_TRUE(storage->can_append(500));
 }
 
+TEST_F(StorageTest, FullDiskHasSpaceForASnapshotOfHalfOfItsEntries) {
+  disk.set_capacity(kMiB);
+  for (; !storage->get_statistics().is_disk_full; tick()) append_entries(kShard, 1, 10);
+  EXPECT_GT(storage->get_statistics().space.free_bytes,
+            get_log().get_contents().get_size_bytes() / 2);
+}
+
 TEST_F(StorageTest, SuddenlyFullDiskStillPersistsPromisesAndRestarts) {
   const std::string entries = append_entries(kShard, 1, 5);
   disk.set_capacity(disk.get_used_bytes());
