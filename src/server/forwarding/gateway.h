@@ -89,6 +89,9 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   // The stream's records up to this LSN are durable in two sites. No released reply has shown a
   // later state.
   Lsn get_durable_lsn() const { return durable_lsn_; }
+  // Returns whether get_durable_lsn() also covers the replies of earlier processes and copies. They
+  // precede the fence of this copy's first stream.
+  bool has_activated_stream() const { return active_fence_lsn_ != 0; }
   Lsn get_commit_lsn() const { return commit_lsn_; }
   // Calls release_durable_replies() of the client when get_durable_lsn() advances.
   void wait_for_durability(SessionIndex index);

@@ -129,7 +129,7 @@ bool GatewayClient::may_read_locally(const CommandSpec& spec) {
   return !std::exchange(is_local_read_forbidden_, false) && is_repeatable_read(spec) &&
          !has_unanswered_request() && client_.get_watches().is_empty() && shard != nullptr &&
          shard->get_role() == shard::Role::kReplica &&
-         client_.get_router().is_gateway(client_.get_view()) &&
+         client_.get_router().is_gateway(client_.get_view()) && gateway_.has_activated_stream() &&
          (shard->get_committed_state_lsn() >= gateway_.get_durable_lsn() ||
           reach_injection_point("bug_read_before_released_write"));
 }

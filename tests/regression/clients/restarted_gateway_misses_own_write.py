@@ -15,8 +15,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "a restarted gateway forgets the writes that it has acknowledged"
-IS_RACE_DEPENDENT = True  # The read has to precede the election.
 SITE_B_ADDRESS = "127.0.0.1:7375"
 
 
