@@ -246,9 +246,9 @@ A model that wrote neither of them read them.
 
 ## The full-disk test and the forwarding simulation
 
-A model that did not write the first change read it. The second has had no review.
+A model that wrote neither change read each.
 
 | Change | Verdict | Reason |
 |---|---|---|
 | `test_deleting_half_of_the_keys_recovers` treats its timeout as an expected failure if no log member has a snapshot | Weaker | That was [an open bug](log-outruns-first-snapshot.md), but any other cause of a missing first snapshot would be hidden too. The branch was removed with the fix of that bug. |
-| The forwarding simulation accepts the refusal of a publisher after `UNCERTAIN` | Not reviewed | The refusal is documented, and the simulator checks that the write never applies. |
+| The forwarding simulation accepts the refusal of a publisher after `UNCERTAIN` | Weaker, and corrected | The refusal is documented, and the simulator checks that the write never applies. But after one `UNCERTAIN`, a client accepted it for ever. Now only the operations that it had sent by then may get it. |

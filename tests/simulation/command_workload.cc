@@ -14,6 +14,8 @@ using Replies = std::vector<resp::Reply>;
 
 constexpr std::size_t kMaxResentWriteCount = 8;
 constexpr std::size_t kStateReplyCount = 4;
+constexpr std::string_view kPublisherRefusal =
+    "ERR an earlier write of the pipeline may have failed";
 
 constexpr std::string_view kScript = R"(
   if ARGV[1] ~= '' then
@@ -121,6 +123,7 @@ class CommandPort::Client {
     std::size_t reply_count = 0;
     std::function<void(const Replies&)> handle_replies;
     Replies replies = {};
+    bool follows_uncertain_write = false;
   };
 
   void reconnect() {
@@ -213,15 +216,8 @@ class CommandPort::Client {
 
   // Returns whether `reply` is an error.
   bool check_error(const Invocation& invocation, const resp::Reply& reply) {
-    if (!is_error(reply)) return false;
-    if (reply.text.starts_with("UNCERTAIN")) {
-      has_uncertain_write_ = true;
-      return true;
-    }
-    const bool is_refused_publisher =
-        has_uncertain_write_ &&
-        reply.text.starts_with("ERR an earlier write of the pipeline may have failed");
-    if (!is_refused_publisher && !reply.text.starts_with("CLUSTERDOWN") &&
+    if (!is_error(reply) || reply.text.starts_with("UNCERTAIN")) return is_error(reply);
+    if (!reply.text.starts_with(kPublisherRefusal) && !reply.text.starts_with("CLUSTERDOWN") &&
         !reply.text.ends_with("because of previous errors.") &&
         !reply.text.contains("disks of the log nodes are full") &&
         !reply.text.contains("its writes undone")) {
@@ -246,8 +242,20 @@ class CommandPort::Client {
     for (Command& command : commands) connection_->send_command(std::move(command));
   }
 
+  // Only an operation that was sent before the client got UNCERTAIN may get kPublisherRefusal.
+  void check_publisher_refusal(const resp::Reply& reply) {
+    if (!is_error(reply)) return;
+    if (reply.text.starts_with("UNCERTAIN")) {
+      for (Operation& operation : operations_) operation.follows_uncertain_write = true;
+    } else if (reply.text.starts_with(kPublisherRefusal) &&
+               !operations_.front().follows_uncertain_write) {
+      scheduler_.report_violation("{:?} follows no uncertain write of the pipeline", reply.text);
+    }
+  }
+
   void handle_reply(resp::Reply reply) {
     if (operations_.empty()) return scheduler_.report_violation("a reply has no request");
+    check_publisher_refusal(reply);
     operations_.front().replies.push_back(std::move(reply));
     if (operations_.front().replies.size() < operations_.front().reply_count) return;
     const Operation operation = std::move(operations_.front());
@@ -263,7 +271,6 @@ class CommandPort::Client {
   std::optional<server::TestConnection> connection_;
   std::deque<Operation> operations_;
   std::array<std::size_t, kGroupCount> seen_sizes_{};
-  bool has_uncertain_write_ = false;
   std::string consumed_queue_;
 };
 
