@@ -208,6 +208,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [empty-log-node-ready.md](empty-log-node-ready.md): An empty log node reported ready.
 - [epochs-of-two-branches.md](epochs-of-two-branches.md): A returning member outranked the log that had replaced its own.
 - [epoll-watch-limit.md](epoll-watch-limit.md): Bug: a node aborted at the limit of epoll watches.
+- [example-empty-page.md](example-empty-page.md): The example returned the whole leaderboard for a page of 0 rows.
 - [example-ignores-earlier-seasons.md](example-ignores-earlier-seasons.md): The updated example undid a season's end of 0.3.0.
 - [example-player-names.md](example-player-names.md): A player name without a hash tag stopped the example's pending work.
 - [example-publishes-old-rating.md](example-publishes-old-rating.md): The example backend published an old rating.

@@ -352,6 +352,10 @@ class GameBackend:
 
     def get_standings(self, offset: int, row_count: int) -> list[Standing]:
         """Returns a page. Its cost is logarithmic in the leaderboard's size, at any offset."""
+        if offset < 0 or row_count < 0:
+            raise ValueError(f"offset {offset} and row_count {row_count} must not be negative")
+        if row_count == 0:
+            return []  # To ZREVRANGE, the stop index -1 is the last row.
         rows = self._cluster.zrevrange(LEADERBOARD_KEY, offset, offset + row_count - 1, True)
         ratings = {player: int(score) // TIME_RANGE for player, score in rows}
         return [

@@ -185,6 +185,9 @@ def test_seasons_without_a_login_keep_ratings_and_ties(client, example):
     settle(2, bob=255)
     expected = [example.Standing(player, 255, 1) for player in ("cyd", "ada", "bob")]
     assert backend.get_standings(0, 10) == expected
+    assert backend.get_standings(0, 0) == []
+    with pytest.raises(ValueError, match="row_count -1"):
+        backend.get_standings(0, -1)
     for player in ("ada", "bob", "cyd"):
         backend.carry_rating_over(player, 2, 1_900_000_000)
         assert backend.get_inventory(player) == {"rating": 255}
