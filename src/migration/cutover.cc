@@ -126,14 +126,14 @@ class Cutover {
     }
   }
 
-  // Sends reads in place of the requests of a pause, which visits every slot twice.
+  // Sends reads in place of the requests of a pause, which visits every slot three times.
   Status simulate_pause() {
     KEELKV_ASSIGN_OR_RETURN(const auto infos,
                             wait_for_import(MonotonicClock::now() + options_.timeout));
     KEELKV_RETURN_IF_ERROR(fence_.check_no_other_primary(infos));
-    KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
     KEELKV_RETURN_IF_ERROR(check_topology());
-    KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
+    for (int count = 0; count < 3; ++count)
+      KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
     return {};
   }
 

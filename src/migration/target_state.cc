@@ -141,6 +141,8 @@ Status replace_libraries(client::ClusterClient& target, const Control& control,
         "LIBRARIES", target.list_first_slots(), {control.migration_id, control.epoch});
     for (client::Request& request : requests) request.command.push_back(payload);
     KEELKV_RETURN_IF_ERROR(target.execute_all(requests));
+    // An old topology may lack a shard. The reads of confirm_primaries() could get LOADING.
+    KEELKV_RETURN_IF_ERROR(target.execute_all(make_slot_requests("READ", list_all_slots(), {})));
     return {};
   });
 }
