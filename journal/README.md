@@ -274,6 +274,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [migration-abort-status.md](migration-abort-status.md): The import exited with 0 after an abort.
 - [migration-failed-reload.md](migration-failed-reload.md): A failed reload deleted a complete copy.
 - [migration-incomplete-slots.md](migration-incomplete-slots.md): A copy with missing keys looked complete.
+- [limit-reached-during-block.md](limit-reached-during-block.md): A block committed in part if the node reached its memory limit meanwhile.
 - [migration-misses-new-shard.md](migration-misses-new-shard.md): A live migration left a new shard without a library.
 - [migration-source-demotion.md](migration-source-demotion.md): A planned failover of the source reloaded a lagging import.
 - [migration-source-failover.md](migration-source-failover.md): FAILOVER on the source selected the import.

@@ -52,7 +52,8 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
       get_reply().write_error(describe_publisher_refusal());
       discard_attempt();
     }
-    if (limits.is_active()) [[unlikely]] {
+    // Another worker may have reached the memory limit since `limits` was sampled.
+    if (limits.is_active() || transaction.has_refused_write()) [[unlikely]] {
       if (limits.undo_if_exceeded(request, transaction, get_reply(), reply_begin))
         discard_attempt();
       growth_bytes = transaction.get_size_change().growth_bytes;

@@ -67,7 +67,7 @@ std::optional<std::string_view> find_script_refusal(const WriteLimits& limits,
 
 bool WriteLimits::undo_if_exceeded(const AtomicRequest& request, store::Transaction& transaction,
                                    resp::ReplyWriter& reply, std::size_t reply_begin) const {
-  if (!is_active() || !transaction.has_requested_write()) return false;
+  if (!transaction.has_requested_write()) return false;
   std::optional<std::string_view> error = find_refusal(*this, request, transaction);
   if (!error)
     error = find_script_refusal(*this, request, transaction, reply.get_bytes_since(reply_begin));

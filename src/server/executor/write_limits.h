@@ -22,8 +22,8 @@ struct WriteLimits {
   bool is_active() const { return memory_margin || space_level != SpaceLevel::kAvailable; }
 
   // If the writes of `request` exceed a limit, undoes `transaction`, replaces the reply that starts
-  // at `reply_begin` with an error, and returns true. Precondition: `transaction` has measured its
-  // size change.
+  // at `reply_begin` with an error, and returns true. Precondition: if is_active(), `transaction`
+  // has measured its size change.
   bool undo_if_exceeded(const AtomicRequest& request, store::Transaction& transaction,
                         resp::ReplyWriter& reply, std::size_t reply_begin) const;
 

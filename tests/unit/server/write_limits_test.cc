@@ -102,6 +102,27 @@ TEST_F(WriteLimitsTest, RequestsWithoutTheGrowthFlagUseOnlyAMarginAboveTheMemory
   }
 }
 
+TEST_F(WriteLimitsTest, BlockIsUndoneIfTheMemoryLimitIsReachedWhileItRuns) {
+  // Uses up the node's memory during the block's first write, as another worker can.
+  struct MemoryConsumer final : store::KeyObserver {
+    explicit MemoryConsumer(TestPort& test_port) : port(test_port) {}
+
+    void on_key_changed(std::string_view /*name*/) override { port.data_bytes = 100 * kMiB; }
+    void on_all_keys_changed() override {}
+    void on_key_expired(std::string_view /*name*/) override {}
+    void on_hash_fields_expired(std::string_view /*name*/, bool /*is_key_deleted*/) override {}
+
+    TestPort& port;
+  } consumer(node_.port);
+  execute({"MSET", "{k}source", "1", "{k}target", "0"});
+  node_.copy.shard.set_key_observer(&consumer);
+  const Command increment{"EVAL", "return redis.call('INCR', KEYS[1])", "1", "{k}target"};
+  EXPECT_THAT(execute_all({{"MULTI"}, {"DECR", "{k}source"}, increment, {"EXEC"}}),
+              testing::AllOf(HasSubstr("EXECABORT"), HasSubstr("OOM")));
+  node_.copy.shard.set_key_observer(nullptr);
+  EXPECT_EQ(execute({"MGET", "{k}source", "{k}target"}), R"(["1", "0"])");
+}
+
 TEST_F(WriteLimitsTest, DeletionsContinueOnceTheMarginIsUsedUp) {
   execute({"MSET", "{k}a", "1", "{k}b", value_, "{k}c", value_});
   node_.port.set_memory_headroom(0);
