@@ -14,6 +14,14 @@ If the first error of a pipeline is `CLUSTERDOWN`, the client resends every comm
 
 A gateway could give a read an error that clients do not retry, if an uncertain write follows it on the same connection. That would pass the test and leave the bug: a pipeline has one connection for each shard, and the shard that refuses the read knows nothing of the write on another. The only complete remedy in the server is never to send `CLUSTERDOWN`. Every stock client needs that error to reload its topology and retry, so they would all fail requests in each failover.
 
+## `redis.asyncio` in a resharding
+
+A second independent model tester of clients found that version 7.4.0 calls `aclose()` after every fifth `MOVED` and after each `CLUSTERDOWN`. That closes the connections of all tasks, whose requests in flight are resent.
+One resharding applied `INCR` twice for 36 to 40 of 40 tasks, without a fault or an error. `clients/asyncio_resends_write_in_resharding` shows it.
+
+The resend arrives on a new connection, so the first argument applies, and a server cannot move a slot without `MOVED`.
+With `reinitialize_steps=0`, that resharding had no resend and no error. With `retry` alone, it had no resend, but 490 calls failed.
+
 ## What works
 
 Tokens, and the [documented settings](../docs/developers/clients.md#settings-for-at-most-once-writes-and-fast-failover), which the tests run with pipelines too.
