@@ -178,6 +178,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [corrupt-only-snapshot.md](corrupt-only-snapshot.md): A corrupt snapshot blocked the rebuild from three complete logs.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
 - [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
+- [cut-off-node-omits-new-shard.md](cut-off-node-omits-new-shard.md): Open: a cut-off node reports a topology without the new shards.
 - [cut-off-replica-keeps-client-cache.md](cut-off-replica-keeps-client-cache.md): A replica that was cut off left client caches stale.
 - [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
 - [cutover-empty-warning.md](cutover-empty-warning.md): A cutover's warning named neither the node nor the cause.
@@ -197,6 +198,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
+- [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
 - [sanitizer-test-failures.md](sanitizer-test-failures.md): two tests failed by chance under ThreadSanitizer.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
