@@ -82,7 +82,12 @@ def test_command_for_every_listed_primary_covers_a_new_shard(cluster, subject):
             write_keys(primaries)
         time.sleep(0.1)
         replace_library = ("FUNCTION", "LOAD", "REPLACE", make_library(version))
-        execute_on_each(primaries, *(("FLUSHALL",) if subject == "keys" else replace_library))
+        try:
+            execute_on_each(primaries, *(("FLUSHALL",) if subject == "keys" else replace_library))
+        except ReplyError as error:
+            # The topology has listed the new shard between the connection and its command.
+            assert subject == "keys" and "slots have moved since this connection" in str(error)
+            execute_on_each(list_primaries(cluster), "FLUSHALL")
     cluster.run_cluster("reshard", "--shards", 2)
     if subject == "keys":
         assert execute_on_each(list_primaries(cluster), "DBSIZE") == [0, 0]
@@ -270,6 +275,7 @@ def test_replica_expires_no_key_of_a_frozen_slot(start_cluster):
         primary.execute("SET", SERVED_KEY, 1, "PX", 2000)
         wait_until(lambda: primary.execute("GET", SERVED_KEY) is None, "the served key expires")
         cluster.wait_until_replicated()
+        replica.execute("CLUSTER", "SLOTS")  # KEYS is also refused if the new shard is unknown.
         for query in (("GET", FROZEN_KEY), ("HGETALL", hash_key), ("KEYS", "*"), ("DBSIZE",)):
             with pytest.raises(ReplyError):
                 replica.execute(*query)
