@@ -338,6 +338,8 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [reshard-of-full-cluster.md](reshard-of-full-cluster.md): A resharding at max_memory crashed every data node.
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
+- [export-misses-reloaded-slot.md](export-misses-reloaded-slot.md): An export missed a slot that a live migration reloaded meanwhile.
+- [finalization-forgets-old-backup.md](finalization-forgets-old-backup.md): Restarted log nodes forget a running backup of an old release.
 - [restore-during-migration-load.md](restore-during-migration-load.md): A restore to a time during a migration's load lacked keys.
 - [restricted-promises.md](restricted-promises.md): Promises of 0.3.0 that the manual had restricted without a fix.
 - [status-lists-migration-load.md](status-lists-migration-load.md): `backup status` listed the times of a migration's load.

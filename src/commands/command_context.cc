@@ -78,8 +78,7 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
   if (context.transaction.is_migrating() && !spec.has_flag(kAdmin) && !context.is_replicated)
       [[unlikely]] {
     if (spec.has_flag(kWrite)) return reply.write_error(kMigratingError);
-    if (reads_incomplete_slot(spec, context))
-      return reply.write_error("LOADING The live migration is loading this slot");
+    if (reads_incomplete_slot(spec, context)) return reply.write_error(kIncompleteSlotError);
   }
   context.transaction.end_provisional_lifetime();
   context.add_work(kWorkPerArgument * context.arguments.size());

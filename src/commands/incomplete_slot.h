@@ -5,6 +5,9 @@
 
 namespace keelkv::commands {
 
+inline constexpr std::string_view kIncompleteSlotError =
+    "LOADING The live migration is loading this slot";
+
 // Returns whether a migration has yet to load some keys of `slot`.
 bool is_slot_incomplete(store::Transaction& transaction, Slot slot);
 // Returns the same for the value of a slot's migration entry.

@@ -6,6 +6,7 @@
 #include "commands/argument_parsing.h"
 #include "commands/families.h"
 #include "commands/help.h"
+#include "commands/incomplete_slot.h"
 #include "commands/key_access.h"
 #include "commands/key_count.h"
 #include "commands/scan.h"
@@ -152,6 +153,21 @@ void begin_keyspace_read(const CommandContext& context) {
   if (context.transaction.get_effects_bytes() == 0) check_keyspace_read(context.transaction);
 }
 
+// A scan that passed an incomplete slot would miss keys that the source has had throughout.
+void check_scanned_slots(const CommandContext& context, std::uint64_t cursor,
+                         std::uint64_t next_cursor, const ScanOptions& options) {
+  if (!context.transaction.is_migrating()) return;
+  const SlotSet slots =
+      store::KeyspaceReader(context.transaction).get_scanned_slots(cursor, next_cursor);
+  const std::optional<Slot> pattern_slot =
+      options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (slots[slot] && pattern_slot.value_or(slot) == slot &&
+        is_slot_incomplete(context.transaction, slot))
+      throw_error("{}", kIncompleteSlotError);
+  }
+}
+
 // The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
 // after one could miss the keys that moved. A replaced hash seed adds a constant to that count.
 void execute_scan(CommandContext& context) {
@@ -182,6 +198,7 @@ void execute_scan(CommandContext& context) {
   std::size_t key_count = 0;
   std::uint64_t next_cursor =
       write_scanned_keys(context, cursor % kStoreCursorCount, options, key_count);
+  check_scanned_slots(context, cursor % kStoreCursorCount, next_cursor, options);
   if (next_cursor != 0) next_cursor += generation * kStoreCursorCount;
   insert_scan_header(context.reply, position, next_cursor, key_count);
 }

@@ -176,6 +176,14 @@ bool KeyspaceReader::serves_scan_cursor(std::uint64_t cursor) const {
   return state_.keyspace.get_served_slots()[cursor >> kCursorPositionBits];
 }
 
+SlotSet KeyspaceReader::get_scanned_slots(std::uint64_t cursor, std::uint64_t next_cursor) const {
+  const std::size_t end_slot =
+      next_cursor == 0 ? kSlotCount : (next_cursor >> kCursorPositionBits) + 1;
+  SlotSet slots;
+  for (std::size_t slot = cursor >> kCursorPositionBits; slot < end_slot; ++slot) slots.set(slot);
+  return slots & state_.keyspace.get_served_slots();
+}
+
 std::uint64_t KeyspaceReader::scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
                                           std::vector<Entry*>& tokens) {
   transaction_.depend_on_all_writes();

@@ -38,6 +38,8 @@ class KeyspaceReader {
   // Returns whether the shard serves the slot of `cursor`, as it does for each that it has
   // returned.
   bool serves_scan_cursor(std::uint64_t cursor) const;
+  // Returns the served slots from that of `cursor` to that of `next_cursor`, its result.
+  SlotSet get_scanned_slots(std::uint64_t cursor, std::uint64_t next_cursor) const;
   // Works like scan_keys(), for the tokens of `slot`. It includes expired ones.
   std::uint64_t scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
                             std::vector<Entry*>& tokens);
