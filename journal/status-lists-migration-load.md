@@ -15,6 +15,9 @@ hide good data. So `restore --time` ignores them, and the default time moves bef
 **Limits.** A backup of release 0.3 records no period, and drops recorded ones. A period's ends are the timestamps of its entries. In either case the restore still refuses an incomplete slot.
 The backup's metrics and `--once` count a load as archived.
 
-**Test.** `migration/status_lists_time_of_migration_load`.
+An independent model tester of this fix found that `--retention` still counted back from the end of the archived log, so a long load deleted every restorable time.
+It now counts back from the latest time outside a load, and deletes nothing if there is none.
+
+**Tests.** `migration/status_lists_time_of_migration_load` and `migration/retention_deletes_time_before_load`.
 
 **Cost.** The backup decodes every effect, and decompresses the first snapshot of each span. That CPU time was not measured.

@@ -405,7 +405,7 @@ Status Archiver::archive_shards(const ClusterExtents& cluster) {
 // Retention counts back from the latest restorable time, so an outage does not expire everything.
 void Archiver::apply_retention(UnixMilliseconds now) {
   if (options_.retention == Duration::zero()) return;
-  const std::vector<TimeRange> ranges = list_restorable_ranges(catalog_);
+  const std::vector<TimeRange> ranges = list_ranges_without_loads(catalog_);
   if (ranges.empty()) return;
   expire_before(catalog_, std::min(now, ranges.back().latest) - options_.retention / 1ms);
 }
