@@ -33,7 +33,7 @@ Each script ran once while all syncs stalled, and once while single nodes got SI
 | Nearly all | A `SET` of the setup got `UNCERTAIN`, or no reply | The idempotent requests are repeated until they are answered |
 | Those that write large values, including `frozen_snapshot_upload_blocks_trimming` | Their replies were not checked. After a failover the snapshot was smaller than the size that the setup waited for. | `write_large_values` repeats them. That script also repeats an upload that a stall has disturbed. |
 | Those that reshard, add nodes, change users or look up the primary | The step failed during an election | It waits, or is repeated |
-| Those that force a recovery | For about 0.4 s after a log node goes silent, the command finds no shard that needs it | It is repeated once |
+| Those that force a recovery | For about 0.4 s after a log node goes silent, the command finds no shard that needs it | It is repeated once, and the command now [waits](force-recover-overlooks-silent-member.md) |
 | `earlier_directory_votes_with_stale_proof`, `corrupt_uncommitted_tail_blocks_election`, `removed_shard_discards_left_out_writes` | A fixed sleep was too short | They wait for the condition |
 | `member_resumes_with_advanced_clock` | A slow election would have hidden the expected loss | It waits longer for the loss |
 | `drifted_member_blocks_election` | Site c's copy lost its connection, which is the [documented outage](drifted-member.md) | It runs on tmpfs, and starts again if the copy's output shows that |

@@ -24,6 +24,8 @@ constexpr Duration kUnreachableTimeout = 60s;
 constexpr Duration kElectionTimeout = 30s;
 // A controller of release 0.3 never records a forced recovery.
 constexpr Duration kRecoveryRecordTimeout = 3s;
+// Every node has noticed a silent log node, and reported that, within this time.
+constexpr Duration kFailureDetectionTimeout = 3s;
 constexpr Duration kSnapshotRetryInterval = 3s;
 constexpr std::size_t kMaxConcurrentSnapshots = 16;
 constexpr const char* kSystemShardName = "system";
@@ -99,6 +101,29 @@ std::string describe_undiagnosed_shards(const Json& status) {
   };
   return describe_pending(std::ranges::count_if(status.at("shards"), is_undiagnosed),
                           "shards are starting");
+}
+
+// Returns whether the answer to which shards need a forced recovery may be about to change: a shard
+// has no primary and needs none, and either no shard does, or the nodes disagree on whether one of
+// its members is reachable.
+bool is_diagnosis_pending(const Json& status) {
+  bool needs_recovery = false;
+  bool is_undiagnosed = false;
+  bool is_disputed = false;
+  const auto check_log = [&](const Json& log, const char* primary_key) {
+    needs_recovery |= log.at("needs_forced_recovery").get<bool>();
+    if (!log.at(primary_key).is_null() || log.at("needs_forced_recovery") || is_log_deleted(log))
+      return;
+    is_undiagnosed = true;
+    for (const Json& member : log.at("log_members")) {
+      const Json* node = find_element(status.at("nodes"), "name", member.at("node"));
+      is_disputed |=
+          member.at("health") == "unreachable" && node != nullptr && node->at("is_reachable");
+    }
+  };
+  check_log(status.at("cluster"), "controller");
+  for (const Json& shard : status.at("shards")) check_log(shard, "primary");
+  return is_disputed || (is_undiagnosed && !needs_recovery);
 }
 
 std::string describe_rebalancing(const Json& status) {
@@ -359,7 +384,13 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
 Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
   // Another node may have an outdated map, or run an earlier release.
   client_.keep_node();
-  KEELKV_ASSIGN_OR_RETURN(const Json status, fetch_status_with_newest_map());
+  KEELKV_ASSIGN_OR_RETURN(Json status, fetch_status_with_newest_map());
+  const MonotonicTime deadline =
+      std::min(deadline_, MonotonicClock::now() + kFailureDetectionTimeout);
+  while (!shard_id && is_diagnosis_pending(status) && MonotonicClock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    KEELKV_ASSIGN_OR_RETURN(status, fetch_status_with_newest_map());
+  }
   if (shard_id) {
     const Json unknown_logs = status.at("cluster").value("unknown_logs", Json::array());
     const bool has_log = std::ranges::count(unknown_logs, Json(*shard_id)) > 0;

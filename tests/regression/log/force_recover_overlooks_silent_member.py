@@ -1,0 +1,26 @@
+"""`force-recover` finds a shard whose second member has only just gone silent.
+
+1. Kill log-c1, and pause log-b1 (the trigger). In the control, kill it too.
+2. As soon as `status` shows no primary, run `force-recover` without `--accept-data-loss`.
+3. Expected: it lists the members, and exits with 1.
+"""
+
+from regression.log.log_faults import LogCluster, prefer_memory_file_system
+from regression.scenario import IS_CONTROL, run_main, wait_until
+
+
+def main():
+    prefer_memory_file_system()
+    with LogCluster() as cluster:
+        cluster.run_local("kill", "log-c1")
+        cluster.run_local("kill" if IS_CONTROL else "pause", "log-b1")
+        wait_until(lambda: cluster.get_shard(0).get("primary", {}) is None, 60, "no primary")
+        result = cluster.run_cluster("force-recover", check=False)
+        cluster.run_local("kill", "log-b1", check=False)
+        return (
+            result.returncode == 1 and "log-b1 unreachable" in result.stdout,
+            f"expected a shard to recover, got status {result.returncode} and {result.stdout!r}",
+        )
+
+
+run_main(main)
