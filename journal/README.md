@@ -234,6 +234,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-deleted-intact-log.md](forced-recovery-deleted-intact-log.md): A returning member deleted the only intact log.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
+- [force-recover-overlooks-silent-member.md](force-recover-overlooks-silent-member.md): `force-recover` found no shard just after a log node had gone silent.
 - [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
 - [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.

@@ -28,7 +28,10 @@ The first version counted unsynced records too, and an independent model tester 
 The rest of its log counts only while another member has restarted or [missed time](resumed-member-hides-unsynced-record.md), or if it runs 0.3. `UnsyncedRecordOfStalledMemberBlocksNoElection` and the script `stalled_disk_blocks_election_after_partition` test that.
 
 Those two cases remain an outage, as `stalled_disk_blocks_election_after_log_restarts` shows. Ignoring the unsynced records would be unsafe, because the old leader can still commit them with an acknowledgement from before a revert.
-Trusting the acknowledged end once the stalled member has received the new `Prepare` has not been tried.
+Trusting the acknowledged end once the stalled member has received the new `Prepare` was rejected without building it: a restart drops the unsynced promise, but can keep the record, which the member could then acknowledge.
+
+`status` used to list three voting members, and to advise waiting for the election. A copy now reports whose promise it requires, and `status` names that member and advises killing it
+(`log/status_omits_member_that_blocks_election`). That takes one Protobuf field, which release 0.3 ignores.
 
 | Rejected | Why |
 |---|---|
@@ -51,5 +54,3 @@ and the script `election_ignores_stalled_holder_after_revert`. Two older scenari
 
 If only one member has the last record at such a moment, and it stalls or stops before the election, the shard waits for it, although that record is usually uncommitted.
 After a power loss, a log node that stays down delays the system shard and the shards without a member on it by 10 s each.
-
-Two changes were written and left out for lack of a run of all suites: `status` named the member that an election waits for, and `force-recover` waited until a silent log node was detected.

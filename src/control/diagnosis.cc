@@ -321,8 +321,10 @@ class Diagnosis {
     }
     std::vector<std::string> descriptions;
     std::map<MemberHealth, std::vector<std::string>> nodes;
+    std::vector<std::string> required_nodes;
     for (const log::MemberStatus& member : members) {
       nodes[member.health].push_back(member.node.name);
+      if (member.is_promise_required) required_nodes.push_back(member.node.name);
       descriptions.push_back(member.node.name + " " + std::string(get_health_name(member.health)));
     }
     const std::vector<std::string>& missing_nodes = nodes[MemberHealth::kUnreachable];
@@ -360,6 +362,14 @@ class Diagnosis {
       advice =
           "start every log node of two sites; only if that is impossible, see `keelkv cluster "
           "force-recover`";
+    } else if (required_nodes.size() == 1 &&
+               nodes[MemberHealth::kVoting].size() == log::kMemberCount) {
+      descriptions.back() += fmt::format(
+          "; the election waits for {}, which alone has the last record", required_nodes.front());
+      advice = fmt::format(
+          "wait; if the disk of {} stays stalled, kill that log node and keep the other nodes "
+          "running",
+          required_nodes.front());
     }
     add_shard_problem(id, fmt::format("no primary; log members: {}", fmt::join(descriptions, ", ")),
                       advice);

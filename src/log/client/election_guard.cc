@@ -87,6 +87,16 @@ void ElectionGuard::restrict_election(ElectionInput& input) const {
   }
 }
 
+void ElectionGuard::mark_required_members(std::vector<MemberStatus>& members) const {
+  if (members.empty()) return;
+  ElectionInput input{.membership = *members_.get_membership(), .reports = members_.get_reports()};
+  restrict_election(input);
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    members[index].is_promise_required =
+        input.is_required[index] && !(input.exclusion && input.exclusion->excludes(index));
+  }
+}
+
 bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t index) const {
   if (reach_injection_point(members_.has_seen_leader() ? "bug_trust_reconnected_member"
                                                        : "bug_elect_without_slow_member")) {

@@ -35,6 +35,9 @@ class ElectionGuard {
   // Sets the fields of `input` that restrict an election beyond the quorum rules.
   void restrict_election(ElectionInput& input) const;
 
+  // Sets MemberStatus::is_promise_required.
+  void mark_required_members(std::vector<MemberStatus>& members) const;
+
   CommitLoss get_commit_loss() const;
 
  private:

@@ -95,6 +95,7 @@ struct MemberStatus {
   bool has_conflicting_log = false;
   bool is_unreadable = false;  // It keeps failing to read the next entry that this copy needs.
   bool is_snapshot_corrupt = false;  // It refers to the snapshot at `snapshot_lsn`.
+  bool is_promise_required = false;  // This copy can win no election without it.
 
   bool operator==(const MemberStatus&) const = default;
 };

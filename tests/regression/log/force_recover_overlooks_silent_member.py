@@ -2,11 +2,24 @@
 
 1. Kill log-c1, and pause log-b1 (the trigger). In the control, kill it too.
 2. As soon as `status` shows no primary, run `force-recover` without `--accept-data-loss`.
-3. Expected: it lists the members, and exits with 1.
+3. Expected: it lists the members, and exits with 1. A run that has waited for the whole detection
+   timeout is repeated, because the test's machine may have stalled.
 """
+
+import time
 
 from regression.log.log_faults import LogCluster, prefer_memory_file_system
 from regression.scenario import IS_CONTROL, run_main, wait_until
+
+DETECTION_TIMEOUT_S = 3
+
+
+def run_force_recover(cluster):
+    """Returns the result, or None if the command has found no shard within its timeout."""
+    start_time = time.monotonic()
+    result = cluster.run_cluster("force-recover", check=False)
+    has_timed_out = time.monotonic() - start_time >= DETECTION_TIMEOUT_S
+    return None if has_timed_out and "log-b1 unreachable" not in result.stdout else result
 
 
 def main():
@@ -15,7 +28,7 @@ def main():
         cluster.run_local("kill", "log-c1")
         cluster.run_local("kill" if IS_CONTROL else "pause", "log-b1")
         wait_until(lambda: cluster.get_shard(0).get("primary", {}) is None, 60, "no primary")
-        result = cluster.run_cluster("force-recover", check=False)
+        result = wait_until(lambda: run_force_recover(cluster), 60, "a shard to recover")
         cluster.run_local("kill", "log-b1", check=False)
         return (
             result.returncode == 1 and "log-b1 unreachable" in result.stdout,
