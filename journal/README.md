@@ -351,6 +351,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [restore-into-unfinalized-cluster.md](restore-into-unfinalized-cluster.md): A restore into an unfinalized cluster failed after writing keys.
 - [restore-of-differing-libraries.md](restore-of-differing-libraries.md): A restore mishandled libraries that differed between shards.
 - [restarted-gateway-misses-own-write.md](restarted-gateway-misses-own-write.md): A restarted gateway missed writes that it had acknowledged.
+- [restarted-replica-misses-wait.md](restarted-replica-misses-wait.md): A restarted replica missed writes that WAIT had confirmed.
 - [resumed-member-hides-unsynced-record.md](resumed-member-hides-unsynced-record.md): An election ignored an unsynced record after a member had resumed from a memory image.
 - [resumed-memory-image.md](resumed-memory-image.md): A log process resumed from an old memory image, and voted.
 - [resumed-node-serves-deleted-user.md](resumed-node-serves-deleted-user.md): A resumed node briefly served a deleted user.

@@ -1,8 +1,24 @@
 #include "shard/admission_control.h"
 
 #include "base/injection.h"
+#include "log/protocol/membership.h"
 
 namespace keelkv::shard {
+namespace {
+
+// Returns the highest end of the intact members, if they are a quorum.
+std::optional<log::Position> find_quorum_end(const log::SessionStatus& status) {
+  log::Position end;
+  std::size_t intact_count = 0;
+  for (const log::MemberStatus& member : status.members) {
+    if (member.health <= log::MemberHealth::kDamaged || member.has_conflicting_log) continue;
+    end = std::max(end, member.end);
+    ++intact_count;
+  }
+  return intact_count >= log::kQuorumSize ? std::optional(end) : std::nullopt;
+}
+
+}  // namespace
 
 Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Request& request) {
   if (request.wait_reason == store::WaitReason::kLock) return wait_for_lock(gate);
@@ -26,13 +42,34 @@ Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Request& requ
                                !context_.slots.find_new_owner(*request.slot);
     return may_be_behind ? Admission::kNotPrimary : Admission::kSlotMoved;
   }
-  if (is_replica_read) return Admission::kExecute;
+  if (is_replica_read) return admit_replica_read(gate);
   if (!context_.slots.is_admitted(request.slot, request.access == Access::kWrite)) {
     has_paused_keyless_command_ |= !request.slot;
     return wait_for_admission(gate, frozen_since_);
   }
   return context_.is_accepting_commands ? wait_for_backlog(gate)
                                         : wait_for_admission(gate, unavailable_since_);
+}
+
+// WAIT may have counted this copy before it restarted.
+Admission AdmissionControl::admit_replica_read(ReplyGate& gate) {
+  return has_reached_initial_end() ? Admission::kExecute
+                                   : wait_for_admission(gate, behind_initial_end_since_);
+}
+
+// If the end is never committed, the first entry of the next epoch has a higher position.
+bool AdmissionControl::has_reached_initial_end() const {
+  return initial_end_ && context_.session->get_commit_position() >= *initial_end_;
+}
+
+void AdmissionControl::handle_log_progress() {
+  if (!initial_end_) [[unlikely]] {
+    initial_end_ = find_quorum_end(context_.session->get_status());
+  }
+  if (behind_initial_end_since_ && has_reached_initial_end()) [[unlikely]] {
+    behind_initial_end_since_.reset();
+    context_.tracker->wake_state_waiters();
+  }
 }
 
 // The timeout counts from the first command that had to wait, so that a connection's later commands

@@ -79,6 +79,8 @@ class AdmissionControl {
   void handle_commit(Lsn commit_lsn);
   void handle_known_primary() { unavailable_since_.reset(); }
   void handle_clock_sample();
+  // Call this after the copy has applied an entry, and after the log's status has changed.
+  void handle_log_progress();
   void wake_slot_waiters();
 
   // Holds the nanoseconds from a sampled record's execution to its commit. The caller may reset it.
@@ -88,6 +90,8 @@ class AdmissionControl {
   // Returns whether `request` waits.
   bool wait_for_exclusive_writer(ReplyGate& gate, const Request& request);
   Admission admit_slow_path(ReplyGate& gate, const Request& request);
+  Admission admit_replica_read(ReplyGate& gate);
+  bool has_reached_initial_end() const;
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
   Admission wait_for_backlog(ReplyGate& gate);
   Admission wait_for_time(ReplyGate& gate, store::WaitReason reason);
@@ -101,6 +105,10 @@ class AdmissionControl {
   bool is_waiting_for_clock_sample_ = false;
   std::optional<MonotonicTime> unavailable_since_;
   std::optional<MonotonicTime> frozen_since_;
+  // This is the highest end in the first reports of a quorum. Unlike the members' commit LSNs, it
+  // covers every write that an earlier process of this copy has applied.
+  std::optional<log::Position> initial_end_;
+  std::optional<MonotonicTime> behind_initial_end_since_;
   BacklogLimit backlog_limit_{context_.options.reply_timeout / 8};
   std::int64_t last_backlog_ticket_ = 0;
   Histogram commit_latency_;

@@ -55,7 +55,7 @@ void RoleTracker::finish_entry(Lsn last_lsn, bool is_own, bool may_have_changed_
   } else if (std::exchange(has_unresolved_term_, false)) {
     context_.tracker->seal_term();
   }
-  if (context_.role == Role::kLoading) update_role();
+  context_.role == Role::kLoading ? update_role() : admission_.handle_log_progress();
   forks_.update_feed_hold();
   context_.schedule_database_work();
 }
@@ -76,6 +76,7 @@ void RoleTracker::handle_slot_change() {
 }
 
 void RoleTracker::update_role() {
+  admission_.handle_log_progress();
   const log::SessionStatus& status = context_.session->get_status();
   Role role = Role::kLoading;
   std::string_view primary_node;

@@ -15,6 +15,7 @@ class ScriptedSession final : public log::LogSession {
     // The members are on this copy's machine, so the shard's time is exactly the host's.
     for (std::size_t index = 0; index < log::kMemberCount; ++index) {
       clock_.record_sample(index, {.machine_id = kMachineId});
+      status.members.emplace_back().health = log::MemberHealth::kVoting;
     }
   }
 

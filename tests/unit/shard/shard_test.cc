@@ -90,6 +90,29 @@ TEST_F(PrimaryTest, WriteThatTimesOutIsUncertainAndItsReaderIsRefused) {
   EXPECT_EQ(reader_.take_replies(), "REFUSED ");
 }
 
+TEST_F(PrimaryTest, StartedReplicaServesOnlyFromTheEndThatAQuorumHasReported) {
+  ScriptedCopy replica;
+  ScriptedSession& session = *replica.session;
+  TestClient reader(replica);
+  std::vector<log::MemberStatus>& members = session.status.members;
+  members[0].health = log::MemberHealth::kUnreachable;
+  members[1].health = log::MemberHealth::kDamaged;
+  session.announce_leader("other");
+  session.deliver({""}, false);
+  EXPECT_EQ(reader.get("key", Access::kReplicaRead), Admission::kWait);
+
+  members[0].health = log::MemberHealth::kRecovering;
+  members[0].end = {1, 1 + initial_records_.size() + 5};  // The next epoch drops the last 5.
+  session.deliver(initial_records_, false);
+  session.announce_leader("successor");
+  EXPECT_EQ(reader.get("key", Access::kReplicaRead), Admission::kWait);
+  reader.was_woken = false;
+  session.deliver({""}, false);
+  EXPECT_TRUE(reader.was_woken);
+  reader.get("key", Access::kReplicaRead);
+  EXPECT_EQ(reader.take_replies(), "old ");
+}
+
 TEST_F(PrimaryTest, DeposedPrimaryLearnsWhichWritesCommitted) {
   writer_.set("key", "adopted");
   writer_.set("key", "lost");
