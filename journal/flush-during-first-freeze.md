@@ -10,8 +10,12 @@ A move does that only if the client has also flushed or read its target, and thi
 **Fix.** A connection also remembers which shards were listed when it was opened or last fetched the topology. While shards are to receive slots, a change of that list refuses one `DBSIZE`, `KEYS`, `SCAN 0`, `FLUSHALL` or `FLUSHDB`.
 A new shard is listed 0.5 s before its first freeze, so this also covers a gateway, which a second check after the wait would not.
 
+**Siblings.** A second independent model tester found two longer waits after the check: in a `MULTI` block, and on a site address behind a blocking command.
+`EXEC` now repeats the check for such a block, and a gateway checks the command only once the blocking one has its reply.
+
 **Cost.** An older connection can get its error 0.5 s before the first move, and then again after it.
 
-**Limit.** A gateway whose topology lags by more than 0.5 s, or a request that waits for that long before the freeze begins, is not covered. Neither has been reproduced.
+**What remains.** A gateway whose topology lags by more than 0.5 s, or a forwarded request that waits for that long for another reason, is not covered. Neither has been reproduced.
+A script that calls `DBSIZE` or `FLUSHALL` is not checked at all, like a command on a new connection.
 
-**Test.** `topology/flushall_during_freeze_leaves_moved_keys`, on a direct address and on a site address.
+**Tests.** `topology/flushall_during_freeze_leaves_moved_keys` and `topology/queued_flushall_leaves_moved_keys`.

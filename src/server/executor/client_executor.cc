@@ -35,6 +35,18 @@ constexpr auto kKeyspaceCommands =
 constexpr auto kTopologyCommands =
     std::to_array<std::string_view>({"cluster|nodes", "cluster|shards", "cluster|slots"});
 
+// Returns the name of the request's command that covers the whole keyspace, or an empty one.
+// `queue` has the commands of an open MULTI block, or is null.
+std::string_view find_keyspace_command(const CommandSpec& spec, const CommandQueue* queue) {
+  if (queue == nullptr || !spec.has_flag(kExecutesQueue))
+    return std::ranges::count(kKeyspaceCommands, spec.name) > 0 ? spec.name : std::string_view();
+  if (queue->has_rejected_command) return {};
+  for (const QueuedCommand& command : queue->commands) {
+    if (std::ranges::count(kKeyspaceCommands, command.spec->name) > 0) return command.spec->name;
+  }
+  return {};
+}
+
 FanOutKey make_fan_out_key(const ClientInfo& client, std::string_view command) {
   return {client.address.substr(0, client.address.rfind(':')), std::string(command)};
 }
@@ -271,6 +283,12 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
                           fmt::format("ERR '{}' has {} arguments, the limit is {}", spec.name,
                                       arguments.size(), get_max_argument_count(spec)));
   }
+  if (!slot && gateway_client_ && !find_keyspace_command(spec, find_command_queue()).empty() &&
+      gateway_client_->has_blocking_request()) {
+    // Slots can move while the earlier request blocks, so the check below must follow its reply.
+    state_.enter_state(kWaiting);
+    return false;
+  }
   if (!slot && !require_known_moves(spec, arguments)) return false;
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
@@ -310,7 +328,8 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
   PortExecutor& port = get_port_executor();
   const std::optional<shard::MoveId> move_id = find_last_move_id(port);
   if (!known_move_id_) known_move_id_ = move_id;
-  if (std::ranges::count(kKeyspaceCommands, spec.name) == 0) {
+  const std::string_view command = find_keyspace_command(spec, find_command_queue());
+  if (command.empty()) {
     if (std::ranges::count(kTopologyCommands, spec.name) == 0) return true;
     if (move_id) mark_moves_as_reported(*move_id);
     mark_shards_as_reported();
@@ -322,7 +341,7 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
   if (move_id && move_id != known_move_id_) {
     if (fan_outs != nullptr && !is_first_shard && !has_unconfirmed_fan_out_) {
       state_.enter_state(kAuthorizing);
-      port.confirm_fan_out(get_id(), make_fan_out_key(get_info(), spec.name), *move_id);
+      port.confirm_fan_out(get_id(), make_fan_out_key(get_info(), command), *move_id);
       return false;
     }
     mark_moves_as_reported(*move_id);
@@ -334,9 +353,10 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
   // The request may wait for a move, which does not wait for a client that omits its target.
   if (mark_shards_as_reported() && !port.get_topology().growing_shards.empty())
     return reject_request(&spec, kMissedMoveError);
-  if (fan_outs == nullptr) return true;
+  // EXEC belongs to the fan-out that was recorded when its command was queued.
+  if (fan_outs == nullptr || spec.has_flag(kExecutesQueue)) return true;
   has_recorded_fan_out_ = true;
-  const FanOutKey key = make_fan_out_key(get_info(), spec.name);
+  const FanOutKey key = make_fan_out_key(get_info(), command);
   const shard::MoveId move_limit = get_finished_move_limit(port.get_topology());
   if (is_first_shard) {
     fan_outs->record_fan_out(key, get_id(), move_limit, known_move_limit_, get_last_request_time());
