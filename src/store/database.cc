@@ -43,7 +43,7 @@ void Database::roll_back_to(Lsn lsn) {
 Status Database::apply_record(std::string_view effects) {
   reset_replay_work();
   KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, nullptr));
-  state_->key_compressor.assist_after_writes();
+  state_->key_compressor.assist_after_replay({&effects, 1});
   return {};
 }
 
@@ -64,11 +64,11 @@ Status Database::apply_records(std::span<const std::string_view> records,
       } else {
         KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, slow_records));
         if (state_->key_expander.has_expansions()) [[unlikely]] {
-          state_->key_compressor.assist_after_writes();
+          state_->key_compressor.assist_after_replay({&effects, 1});
         }
       }
     }
-    state_->key_compressor.assist_after_writes();
+    state_->key_compressor.assist_after_replay(batch);
   }
   return {};
 }

@@ -3,10 +3,14 @@
 // when the result arrives, it is unchanged. A value that is rejected keeps that age too.
 #include "store/compression/key_compressor.h"
 
+#include <set>
+#include <tuple>
+
 #include "base/injection.h"
 #include "base/threshold.h"
 #include "store/compression/compression_context.h"
 #include "store/database_state.h"
+#include "store/effects.h"
 #include "store/key_prefetcher.h"
 
 namespace keelkv::store {
@@ -37,6 +41,8 @@ constexpr std::size_t kMaxAssistWork = 8 * kMiB;
 
 // Tests set this to compress after each commit, whatever the size, the age and the gain.
 constexpr Threshold kEagerWork{"eager_compression_work", 0, 0, 4 * kKiB};
+// With store_compress_everything, a replayed record advances the pass by this much.
+constexpr std::size_t kEagerReplayWork = kKiB;
 
 std::size_t get_eager_work() {
   return reach_injection_point("store_compress_everything") ? 64 * kKiB : kEagerWork.get();
@@ -149,6 +155,31 @@ void KeyCompressor::assist_after_writes() {
   assisted_memory_bytes_ = state_.allocator.get_memory_bytes();
 }
 
+// A primary's eager scan serves a whole commit. If a replica repeated it for each record, it would
+// replay more slowly than the primary writes. So it scans the slots that the records have changed.
+void KeyCompressor::assist_after_replay(std::span<const std::string_view> records) {
+  if (!reach_injection_point("store_compress_everything") || state_.is_fork) {
+    return assist_after_writes();
+  }
+  std::set<TableId> tables;
+  for (const std::string_view effects : records) {
+    EffectReader reader(effects);
+    for (KeyedEffect next; reader.read_next(next);) {
+      if (next.form == KeyForm::kClient) tables.insert(next.table);
+    }
+  }
+  for (const TableId table : tables) compress_table(table);
+  compress_synchronously(0, kEagerReplayWork, /*may_train=*/true);
+}
+
+void KeyCompressor::compress_table(TableId table) {
+  const std::tuple pass_position(table_, position_, scanned_count_);
+  table_ = table;
+  position_ = 0;
+  compress_synchronously(0, get_eager_work(), /*may_train=*/true, /*last_table=*/table);
+  std::tie(table_, position_, scanned_count_) = pass_position;
+}
+
 void KeyCompressor::count_expanded_bytes(std::size_t byte_count) {
   context_->bytes_until_pressure -= static_cast<std::int64_t>(byte_count);
   if (context_->bytes_until_pressure > 0) return;
@@ -161,13 +192,14 @@ void KeyCompressor::compress_all_keys() {
   compress_synchronously(0, SIZE_MAX, /*may_train=*/true);
 }
 
-// Stops at the end of the pass.
-void KeyCompressor::compress_synchronously(int min_age, std::size_t max_work, bool may_train) {
+// Stops at the end of the pass, or after `last_table`.
+void KeyCompressor::compress_synchronously(int min_age, std::size_t max_work, bool may_train,
+                                           std::size_t last_table) {
   state_.key_expander.keep_expansions();
   DictionaryTrainer own_trainer;
   const Policy policy{.min_age = min_age, .replaces_dictionaries = false};
   CompressionBatch batch;
-  for (std::size_t work = 0; work < max_work; batch.clear()) {
+  for (std::size_t work = 0; work < max_work && table_ <= last_table; batch.clear()) {
     const std::optional<std::size_t> added_work = scan_next_keys(policy, batch);
     if (!added_work) return start_next_pass();
     work += *added_work;

@@ -3,6 +3,8 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
+#include <string_view>
 
 #include "base/clock.h"
 #include "store/compression/compression_batch.h"
@@ -37,6 +39,8 @@ class KeyCompressor {
   // or the tasks are behind, it compresses on the calling thread in proportion to the growth. That
   // slows writes and replay down to what fits.
   void assist_after_writes();
+  // Replaces assist_after_writes() after the effects of `records` were replayed.
+  void assist_after_replay(std::span<const std::string_view> records);
 
   // Compresses every key that gains from it, on the calling thread.
   void compress_all_keys();
@@ -60,7 +64,10 @@ class KeyCompressor {
   void install_result(const CompressionBatch& batch, const CompressionBatch::Candidate& candidate,
                       const Policy& policy);
   void replace_entry(const KeyLocation& location, Entry* entry, const CompressedValue& value);
-  void compress_synchronously(int min_age, std::size_t max_work, bool may_train);
+  void compress_synchronously(int min_age, std::size_t max_work, bool may_train,
+                              std::size_t last_table = kSlotCount);
+  // Keeps the position of the pass.
+  void compress_table(TableId table);
 
   DatabaseState& state_;
   CompressionContext* context_ = nullptr;

@@ -332,6 +332,21 @@ TEST_F(CompressionTest, ReplayAtTheMemoryLimitCompressesWithoutBackgroundThreads
   }
 }
 
+TEST_F(CompressionTest, EagerReplayCompressesEachChangedKeyAndScansFewOthers) {
+  write_records();
+  injection_handler = [](std::string_view name) { return name == "store_compress_everything"; };
+  for (std::size_t index = 0; index < 20; index += 2) {
+    const std::array names{make_name(index), make_name(index + 1)};
+    EffectWriter record;
+    for (const std::string& name : names)
+      record.write(get_key_slot(name), name, effect::WriteRange{0, "y"});
+    ASSERT_TRUE(database_->apply_records(std::array{record.get_bytes()}, nullptr));
+    for (const std::string& name : names)
+      EXPECT_TRUE(database_->get_state().keyspace.find(locate_key(name))->is_compressed()) << name;
+  }
+  EXPECT_LT(count_compressed_keys(), 100);
+}
+
 TEST_F(CompressionTest, ExpansionsRaiseThePressureWithoutAMeasurement) {
   constexpr std::size_t kValueBytes = 20'000;
   const auto replay_for_all_keys = [&](const auto& change) {
