@@ -414,6 +414,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [unreported-blocked-removal.md](unreported-blocked-removal.md): `status` missed a removal without room.
 - [unreported-missing-copy.md](unreported-missing-copy.md): `status` missed a copy that did not run.
 - [unreported-xread.md](unreported-xread.md): Bug: an XREAD with `$` that had not blocked yet skipped the entries of a failover.
+- [urgent-input-starves-timers.md](urgent-input-starves-timers.md): A lagging replica kept its worker in one iteration for minutes.
 - [users-with-many-patterns.md](users-with-many-patterns.md): Users with many key patterns made ACL changes time out.
 - [verify-misses-differences.md](verify-misses-differences.md): `migration verify` missed two kinds of difference.
 - [verify-with-several-sites.md](verify-with-several-sites.md): `migration verify` failed with the addresses of several sites.

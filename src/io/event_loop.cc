@@ -13,6 +13,9 @@ namespace {
 
 // A poll of the urgent streams costs about a microsecond.
 constexpr Duration kUrgentPollInterval = 40us;
+// An iteration stops polling the urgent streams after it has served them for this long. Their input
+// may never end, and timers and ordinary input wait for the next iteration.
+constexpr Duration kMaxUrgentDuration = 10ms;
 // A worker's loop sends for at most this multiple of the time that the iteration spent on input,
 // but for at least kMinSendDuration. Otherwise clients that wait for their replies form one group,
 // which is read, committed and answered in turn while the other stages idle
@@ -116,6 +119,7 @@ void EventLoop::flush_urgent_streams() { backend_->flush_urgent_sockets(); }
 void EventLoop::run_iteration(MonotonicTime deadline) {
   ++iteration_index_;
   flushed_count_ = 0;
+  urgent_duration_ = {};
   hooks_.splice(hooks_.end(), next_iteration_hooks_);
   const bool is_idle = !wait_for_events(deadline) && hooks_.empty() && !mailbox_->has_tasks_ &&
                        backend_->get_unflushed_count() == 0;
@@ -232,13 +236,15 @@ void EventLoop::send_output(Duration max_duration) {
   backend_->flush_urgent_sockets();
   MonotonicTime now = MonotonicClock::now();
   for (MonotonicTime deadline = now + max_duration; now < deadline; now = MonotonicClock::now()) {
-    if (now - urgent_poll_time_ >= kUrgentPollInterval) {
+    if (now - urgent_poll_time_ >= kUrgentPollInterval && urgent_duration_ < kMaxUrgentDuration) {
       urgent_poll_time_ = now;
       if (backend_->wait_for_urgent_events({})) {
         backend_->dispatch_events();
         run_hooks();
         backend_->flush_urgent_sockets();
-        deadline += MonotonicClock::now() - now;
+        const Duration duration = MonotonicClock::now() - now;
+        deadline += duration;
+        urgent_duration_ += duration;
       }
     }
     if (!backend_->flush_next_socket()) break;

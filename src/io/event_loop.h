@@ -204,6 +204,7 @@ class EventLoop {
   std::unique_ptr<CorePinner> core_pinner_;
 
   MonotonicTime urgent_poll_time_;
+  Duration urgent_duration_{};  // The running iteration has served urgent polls for this long.
   // Every iteration since this time has left input unread or unexecuted.
   MonotonicTime backlog_start_time_ = MonotonicTime::max();
   std::size_t flushed_count_ = 0;  // The running iteration has sent to this many ordinary streams.

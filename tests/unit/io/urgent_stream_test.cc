@@ -1,6 +1,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <list>
 #include <thread>
 
 #include "io/stream.h"
@@ -51,6 +52,47 @@ std::uint64_t count_iterations_until_reply(bool should_poll_urgent_streams) {
 TEST(UrgentStreamTest, InputThatArrivesDuringAnIterationIsServedInIt) {
   EXPECT_EQ(count_iterations_until_reply(true), 1);
   EXPECT_EQ(count_iterations_until_reply(false), 2);
+}
+
+// The urgent stream always has input that is slow to handle, like the feed of a lagging replica.
+class SlowUrgentInputTest : public testing::Test {
+ protected:
+  SlowUrgentInputTest() {
+    log_node_.on_input = [this] {
+      ++input_count_;
+      log_node_.send_from_peer();
+      std::this_thread::sleep_for(20ms);
+    };
+    log_node_.send_from_peer();
+  }
+
+  // Returns how often the urgent stream's handler has run in the iteration.
+  int run_one_iteration() {
+    const std::uint64_t index = loop_.get_iteration_index();
+    loop_.run_until([&] { return loop_.get_iteration_index() > index; });
+    return std::exchange(input_count_, 0);
+  }
+
+  EventLoop loop_{{.should_poll_urgent_streams = true}};
+  ConnectedStream log_node_{loop_, /*is_urgent=*/true};
+  int input_count_ = 0;
+};
+
+TEST_F(SlowUrgentInputTest, IsNotHandledBeforeEachSend) {
+  std::list<ConnectedStream> clients;
+  for (int index = 0; index < 20; ++index) {
+    clients.emplace_back(loop_, /*is_urgent=*/false).stream->write("r");
+  }
+  // The first call follows the wait for all streams, and the second exhausts the time limit.
+  EXPECT_EQ(run_one_iteration(), 2);
+  EXPECT_EQ(run_one_iteration(), 2);
+}
+
+TEST_F(SlowUrgentInputTest, IsNotHandledAfterEachBackgroundQuantum) {
+  BackgroundJob job(loop_.get_background_scheduler(),
+                    [&job] { job.schedule(BackgroundGroup::kCatchUp); });
+  job.schedule(BackgroundGroup::kCatchUp);
+  EXPECT_EQ(run_one_iteration(), 2);
 }
 
 }  // namespace
