@@ -338,6 +338,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [resent-block-loses-watch.md](resent-block-loses-watch.md): Stock clients resent a transaction without its WATCH (partly open).
 - [resent-crash.md](resent-crash.md): A request that crashes its primary can crash a second copy (open).
 - [reshard-of-full-cluster.md](reshard-of-full-cluster.md): A resharding at max_memory crashed every data node.
+- [restarted-blocking-timeout.md](restarted-blocking-timeout.md): A change of primary restarted the timeout of a blocking pop, and clients discarded its element (partly open).
 - [restore-check-refuses-large-groups.md](restore-check-refuses-large-groups.md): The check of a restore refused a stream that the restore accepts.
 - [export-misses-reloaded-slot.md](export-misses-reloaded-slot.md): An export missed a slot that a live migration reloaded meanwhile.
 - [finalization-forgets-old-backup.md](finalization-forgets-old-backup.md): Restarted log nodes forget a running backup of an old release.

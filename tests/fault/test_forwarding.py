@@ -1,6 +1,7 @@
 """A gateway forwards every kind of request, and hides the failure of a primary in another site."""
 
 import os
+import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -315,6 +316,49 @@ def test_killed_client_gets_the_element_that_was_popped_for_it(start_cluster):
     assert operator.execute("CLIENT", "KILL", "ID", consumer_id) == 1
     assert producer.read_reply() == 1
     assert (b"job" in consumer.socket.recv(1000)) + producer.execute("LLEN", "key") == 1
+
+
+def test_resent_blocking_commands_keep_their_deadlines(start_cluster):
+    cluster = start_cluster(settings={"server.write_timeout": "20s"})
+    site = list_replica_sites(cluster)[0]
+    consumer, reader, observer = (Connection(find_gateway(cluster, site)) for _ in range(3))
+    start_time = time.monotonic()
+    consumer.send_command("BLPOP", "queue", 1000)
+    consumer.send_command("BLPOP", "queue", 2000)
+    reader.send_command("XREAD", "BLOCK", 1_000_000, "STREAMS", "stream", "$")
+    wait_until(lambda: count_blocked_clients(observer) == 2, "both clients block")
+    blocking_time = time.monotonic()
+    monitors = [Connection(cluster.get_node(f"data-{name}1")["address"]) for name in SITES]
+    assert [monitor.execute("MONITOR") for monitor in monitors] == ["OK"] * len(SITES)
+    deducted_s = {"BLPOP": 0, "XREAD": 0}
+
+    def record_deduction(line):
+        for name, timeout in re.findall(r'"(BLPOP|XREAD)" "\w+" "([\d.]+)"', line):
+            timeout_s = float(timeout) / (1000 if name == "XREAD" else 1)
+            deducted_s[name] = max(deducted_s[name], 1000 - timeout_s)
+
+    def read_min_deduction():
+        """Returns the seconds that both commands have lost in their resends to any primary."""
+        for monitor in monitors:
+            monitor.set_timeout(0.01)
+            with suppress(TimeoutError):
+                while True:
+                    record_deduction(monitor.read_reply())
+        return min(deducted_s.values())
+
+    # The second resend must not deduct the time before the first one again.
+    for _ in range(2):
+        time.sleep(0.5)
+        min_elapsed_s = time.monotonic() - blocking_time - 0.01
+        node = f"data-{list_replica_sites(cluster)[-1]}1"
+        cluster.run_cluster("failover", "--shard", 0, "--to", node)
+        wait_until(lambda: read_min_deduction() >= min_elapsed_s, "both timeouts are reduced")
+        assert max(deducted_s.values()) <= time.monotonic() - start_time
+        cluster.wait_until_healthy()
+    observer.execute("RPUSH", "queue", "first", "second")
+    observer.execute("XADD", "stream", "1-1", "field", "value")
+    assert [consumer.read_reply() for _ in range(2)] == [["queue", "first"], ["queue", "second"]]
+    assert reader.read_reply() == [["stream", [["1-1", ["field", "value"]]]]]
 
 
 def test_resent_stream_reads_keep_their_positions(cluster):

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "server/executor/client_executor.h"
+#include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/read_repeater.h"
 #include "server/forwarding/split_block.h"
@@ -56,8 +57,7 @@ GatewayClient::~GatewayClient() {
 }
 
 bool GatewayClient::has_blocking_request() const {
-  return std::any_of(requests_.data(), requests_.data() + requests_.size(),
-                     std::mem_fn(&Request::may_block));
+  return last_blocking_sequence_ >= first_sequence_;
 }
 
 void GatewayClient::wake() { client_.wake(); }
@@ -99,6 +99,8 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
   if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
     request->may_block = true;
     request->slot = *slot;
+    if (std::exchange(last_blocking_sequence_, get_next_sequence() - 1) < first_sequence_)
+      timeout_start_time_ = client_.read_clock();
     if (UnresolvedRead::has_unresolved_id(spec, arguments)) {
       unresolved_reads_.try_emplace(get_next_sequence() - 1, spec, arguments,
                                     client_.get_port_executor().find_shard(),
@@ -408,7 +410,10 @@ bool GatewayClient::handle_script_reads(const Item& item) {
 
 void GatewayClient::handle_blocking(const Item& item) {
   blocked_sequence_ = item.sequence;
-  if (!item.payload.empty()) replace_request(item.sequence, item.payload);
+  if (!item.payload.empty()) {
+    unresolved_reads_.erase(item.sequence);
+    replace_request(item.sequence, item.payload);
+  }
   if (item.value != 0) {
     withheld_sequence_ = item.sequence;
   } else if (unblocked_sequence_ == item.sequence) {
@@ -430,14 +435,35 @@ void GatewayClient::resolve_interrupted_read() {
     const UnresolvedRead& read = unresolved_reads_.at(first_sequence_);
     if (const auto bytes = read.resolve_request({request_bytes_.data(), requests_[0].byte_count},
                                                 *client_.get_port_executor().find_shard())) {
+      unresolved_reads_.erase(first_sequence_);
       return replace_request(first_sequence_, *bytes);
     }
     answer_logged_requests(first_sequence_ + 1, first_sequence_);
   }
 }
 
+// A client with its own deadline discards an element that is popped after it. Only the oldest
+// blocking request has used any of its timeout.
+void GatewayClient::deduct_elapsed_time() {
+  if (!has_blocking_request()) return;
+  std::size_t index = 0;
+  while (!requests_[index].may_block) ++index;
+  const Request& request = requests_[index];
+  const std::string_view bytes(request_bytes_.data() + (request.offset - requests_[0].offset),
+                               request.byte_count);
+  const std::string_view prefix = bytes.starts_with(kUnwatchRequest) ? kUnwatchRequest : "";
+  const PortExecutor& port = client_.get_port_executor();
+  const auto elapsed_time =
+      std::chrono::floor<std::chrono::milliseconds>(port.read_clock() - timeout_start_time_);
+  if (auto command =
+          reduce_blocking_timeout(port.get_context().commands, bytes.substr(prefix.size()),
+                                  elapsed_time, port.find_shard()->read_unix_time())) {
+    timeout_start_time_ += elapsed_time;
+    replace_request(first_sequence_ + index, command->insert(0, prefix));
+  }
+}
+
 void GatewayClient::replace_request(SequenceNumber sequence, std::string_view bytes) {
-  unresolved_reads_.erase(sequence);
   Request& request = requests_[sequence - first_sequence_];
   const std::size_t begin = request.offset - requests_[0].offset;
   const std::size_t previous_size = std::exchange(request.byte_count, bytes.size());
@@ -574,6 +600,7 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
   }
   if (request.may_block) [[unlikely]] {
     unresolved_reads_.erase(first_sequence_);
+    timeout_start_time_ = client_.read_clock();
   }
   sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
   request_bytes_.remove_prefix(request.byte_count);
@@ -687,6 +714,7 @@ void GatewayClient::handle_stream_start() {
     gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
   }
   resolve_interrupted_read();
+  deduct_elapsed_time();
   if (client_.is_leaving()) withhold_blocking_request();
   first_unsent_sequence_ = first_sequence_;
   messages_.clear();

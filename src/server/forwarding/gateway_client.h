@@ -161,6 +161,7 @@ class GatewayClient {
   void send_unblock();
   void handle_blocking(const Item& item);
   void resolve_interrupted_read();
+  void deduct_elapsed_time();
   void replace_request(SequenceNumber sequence, std::string_view bytes);
   void handle_reply(const Item& item);
   // Returns false if `following_bytes` violates the protocol.
@@ -194,6 +195,9 @@ class GatewayClient {
   SequenceNumber first_sequence_ = 0;  // This is the sequence number of requests_[0].
   SequenceNumber first_unsent_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
+  SequenceNumber last_blocking_sequence_ = 0;  // This is the newest request with `may_block`.
+  // The timeout in the bytes of the oldest request with `may_block` counts from this time.
+  MonotonicTime timeout_start_time_;
   SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
   // These two are from the last unblock(), and apply to each resend of that request too.
   SequenceNumber unblocked_sequence_ = 0;

@@ -17,6 +17,18 @@ from redis import RedisCluster
 backend = GameBackend(RedisCluster.from_url("redis://" + sys.argv[2], decode_responses=True))
 is_control = sys.argv[3] == "True"
 """
+CONSUMER_PROGRAM = """
+import {GlideClusterClient, Logger} from '@valkey/valkey-glide';
+const addresses = [{host: '127.0.0.1', port: Number(process.argv[1].split(':')[1])}];
+Logger.init('off');
+const client = await GlideClusterClient.createClient(
+    {addresses, requestTimeout: 20000, advancedConfiguration: {connectionTimeout: 20000}});
+await client.get('jobs');
+console.log('ready');
+const reply = await client.blpop(['jobs'], 3).catch(() => null);
+console.log(JSON.stringify(reply ? [reply[1]] : []));
+process.stdin.on('end', () => process.exit()).resume();
+"""
 
 
 def run_backend_program(address, program, is_control):
@@ -40,6 +52,32 @@ def run_backend_program(address, program, is_control):
     if result.returncode:
         raise SetupError(f"the backend program failed: {result.stderr.strip()[-500:]}")
     return json.loads(result.stdout.splitlines()[-1])
+
+
+class BlockingConsumer:
+    """A GLIDE client that sends `BLPOP jobs 3` once, and then keeps its connections open."""
+
+    def __init__(self, address):
+        self.process = subprocess.Popen(
+            ["node", "--input-type=module", "--eval", CONSUMER_PROGRAM, address],
+            cwd=CLIENTS_DIRECTORY,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+
+    def __enter__(self):
+        if not self.process.stdout.readline():
+            raise SetupError("the consumer exited before it had connected")
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def wait_for_elements(self):
+        """Returns the popped elements, which are none after a null reply or an error."""
+        return json.loads(self.process.stdout.readline())
 
 
 class CounterClient:
