@@ -205,6 +205,7 @@ void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
   // that last exposed each, and wraps around, so an outdated entry only costs time.
   const std::map<std::string, std::uint64_t> start_indexes{{"bug_offer_unsynced_record", 800},
                                                            {"bug_read_version_before_group", 81},
+                                                           {"bug_repeat_read_too_early", 219},
                                                            {"bug_trust_restarted_tie_breaker", 516},
                                                            {"bug_trust_confirmer_clock", 1074}};
   const std::uint64_t start_index = start_indexes.contains(bug) ? start_indexes.at(bug) : 0;
