@@ -373,6 +373,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
 - [slow-readers-refuse-large-request.md](slow-readers-refuse-large-request.md): Slow readers made another client's large write fail.
 - [snapshot-keeps-expanded-values.md](snapshot-keeps-expanded-values.md): A snapshot kept changed values expanded.
+- [slow-writes-to-compressed-hashes.md](slow-writes-to-compressed-hashes.md): Slow writes to compressed hashes exceed 110% of a small `max_memory` (open).
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
 - [source-certificates-with-host-names.md](source-certificates-with-host-names.md): A migration dialed numeric addresses that its certificates lacked.
 - [split-block-copies-reply.md](split-block-copies-reply.md): A gateway copied a block's large reply twice.
