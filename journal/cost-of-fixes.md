@@ -4,7 +4,7 @@ Each bug's entry has its own cost, which is mostly availability after several fa
 
 ## Method
 
-Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13, 8f3d341 and b2da982, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
+Release 0.3.0 (b709372) alternated with cf2383e, and later with e972a13, 8f3d341, b2da982 and a6660bb, three runs each, on an otherwise idle 32-vCPU AMD EPYC guest. Nothing was tuned.
 
 ```sh
 export PYTHONPATH=tests:bench
@@ -70,6 +70,18 @@ The fourth series includes a digest in every change, and the wait for a stalled 
 | Quorum reads: read p50 (ms) | 10.8, 2.9, 3.0 | 6.9, 2.9, 2.9 |
 | Quorum reads: read p99 (ms) | 167.8, 4.4, 4.4 | 74.5, 4.3, 4.2 |
 | Write outage after a site goes silent (ms) | 161, 149, 151 | 149, 136, 143 |
+
+The fifth series includes the limit on urgent input. Both versions had slow runs without steal, so it shows no difference in the tails, and could hide a small one.
+
+| Measure | 0.3.0 | a6660bb |
+|---|---|---|
+| Write p99 (ms) | 4.6, 4.3, 10.1 | 4.3, 11.1, 8.5 |
+| Read p99 (ms) | 4.3, 4.0, 9.7 | 4.0, 10.5, 7.8 |
+| Read p50 (ms) | 2.4, 2.3, 2.7 | 2.2, 2.7, 2.7 |
+| Server cores | 14.5, 14.3, 14.7 | 14.5, 14.7, 14.7 |
+| Quorum reads: read p50 (ms) | 3.2, 3.2, 3.2 | 3.0, 3.2, 3.2 |
+| Quorum reads: read p99 (ms) | 112.2, 12.1, 7.5 | 33.3, 11.1, 16.5 |
+| Write outage after a site goes silent (ms) | 146, 142, 164 | 146, 154, 162 |
 
 This load has no replica reads and no `PUBLISH`, so their new [round trip to a log node](resumed-node-serves-deleted-user.md) is not in these figures.
 

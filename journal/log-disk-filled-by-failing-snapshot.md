@@ -17,5 +17,7 @@ Counting a snapshot in progress as free space would admit deletions until no che
 
 **What remains.** Deletions still get `OOM` until the snapshot's file is deleted if more than 1/8 of `log.journal_size` is logged while it is at its limit, or if the disk was within 1/16 of that size of refusing them without it.
 The repair of a damaged segment is not limited, because it restores a copy of acknowledged writes.
+With no free byte and an intact reserve file, the snapshot after a flush waits up to 30 s for a checkpoint. `cluster status` soon drops the failure of a requested snapshot while the log is below `min_log_size`.
+The race of the failed test itself was not reproduced on demand; the regression script forces the same state.
 
 **Tests.** `guards/failing_snapshot_refuses_deletions`; `BulkFileSystemTest` in `tests/unit/log/storage_test.cc`.

@@ -11,4 +11,6 @@ Its role does not change, so elections, snapshots and forced recoveries treat it
 
 **Cost.** A copy that starts serves no reads while it has never reached two intact members, or while their last records await an election. Those reads get `CLUSTERDOWN` or `MOVED` after `write_timeout`. They used to get stale data.
 
+**Not tried.** The noted end is never reset. If it came from a discarded log with a higher epoch, the copy could refuse reads until it restarts.
+
 **Test.** `PrimaryTest.StartedReplicaServesOnlyFromTheEndThatAQuorumHasReported`.

@@ -252,3 +252,18 @@ A model that wrote neither change read each.
 |---|---|---|
 | `test_deleting_half_of_the_keys_recovers` treats its timeout as an expected failure if no log member has a snapshot | Weaker | That was [an open bug](log-outruns-first-snapshot.md), but any other cause of a missing first snapshot would be hidden too. The branch was removed with the fix of that bug. |
 | The forwarding simulation accepts the refusal of a publisher after `UNCERTAIN` | Weaker, and corrected | The refusal is documented, and the simulator checks that the write never applies. But after one `UNCERTAIN`, a client accepted it for ever. Now only the operations that it had sent by then may get it. |
+
+## The edits from f8e957f to 7b38b32
+
+Two models that wrote none of them read them. Edits that are not listed are as strict as before, or stricter.
+
+| Edit | Verdict | Reason |
+|---|---|---|
+| `test_resharding_returns_no_error` expects node-redis's `Disconnects client` at a shard's removal | Weaker | That is [an open bug](node-redis-drops-removed-shard.md). Other errors, clients and steps still fail. |
+| `test_node_crashes_during_a_move` accepts a lost reply of `reshard` at one crash point | Weaker | The armed controller can crash before it replies. The resharding must still finish. |
+| A migration's load may take 300 s instead of 60 s under sanitizers | Weaker | It needs 40 s of CPU time under TSan. Release builds keep 60 s. |
+| `test_command_for_every_listed_primary_covers_a_new_shard` repeats one refused `FLUSHALL` | Weaker | The [refusal](flush-during-first-freeze.md) is new. The older one has the same text, and is accepted too. |
+| Two tests of frozen slots fetch the topology first | As strict | Their assertions are unchanged. |
+| `Archive.wait_until_archived` accepts the time of a migration's load | Weaker | It does so for every caller. |
+| `guards/log_outruns_first_snapshot` requests its snapshot | Another workload | It fails without the fix. The previous script passed 5 of 5 runs with the fix. |
+| `store_compress_everything` scans fewer unchanged keys on a replica | No verdict | Replicas [could not catch up](urgent-input-starves-timers.md) under ASan. Unchanged keys are now compressed later. |
