@@ -14,9 +14,9 @@ The first fix compared only names. A second model tester replaced a cut-off node
 
 **What remains.** Removed nodes that the operator leaves running, and that are a majority of their map, keep their users. Otherwise two destroyed nodes would block such changes for good.
 The cluster cannot tell those from running ones, and the running ones see the same as in an outage of the system log, during which they must serve.
-`documented/removed_nodes_keep_deleted_user` is an expected failure.
+`security/removed_nodes_keep_deleted_user` is an expected failure.
 
-**Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/documented/added_node_lets_cut_off_nodes_keep_deleted_user.py` with `changed_address_lets_cut_off_node_keep_deleted_user.py`.
+**Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/security/added_node_lets_cut_off_nodes_keep_deleted_user.py` with `changed_address_lets_cut_off_node_keep_deleted_user.py`.
 
 **Review.** An independent model reviewer agrees that the cluster cannot tell destroyed nodes from cut-off ones, but **refutes** that changes would have to block for good.
 `has_outdated_majority` takes a removal as proof that the process has stopped, although the `add-node` that replaces it asks for no such statement.

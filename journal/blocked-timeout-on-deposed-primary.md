@@ -8,6 +8,6 @@
 
 **Fix.** The gate forgets the arrival when a blocked command is retried or unblocked, and when a delegated one such as `WAIT` ends. That also covers the reads that are pipelined behind them.
 
-**Test.** `tests/regression/history/deposed_primary_times_out_blocked_read.py`.
+**Test.** `tests/regression/clients/deposed_primary_times_out_blocked_read.py`.
 
 **Cost.** Without a valid lease, such a reply waits for one confirmation round.

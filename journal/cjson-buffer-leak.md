@@ -10,6 +10,6 @@
 **Fix.** The linker wraps the three functions with which Debian's archive creates and frees that buffer. The Lua allocator frees it before it fails, while the buffer's stack frame still exists.
 Postponing the interruption until cjson returns would need no wrapping, but one `decode` could then pass the limits of memory and time.
 
-**Tests.** `tests/regression/store/cjson_decode_leaks_memory_until_oom.py`, `WorkLimitTest.InterruptedJsonConversionLeaksNothing`.
+**Tests.** `tests/regression/memory/cjson_decode_leaks_memory_until_oom.py`, `WorkLimitTest.InterruptedJsonConversionLeaksNothing`.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ In the first case the operator needs `status` from it, so no rule on passwords c
 
 The harmful case is closed: the node [refuses a forced recovery](replaced-password-forces-recovery.md) while it reaches newer users.
 
-**Test.** `tests/regression/documented/cut_off_node_accepts_revoked_password.py`, an expected failure.
+**Test.** `tests/regression/security/cut_off_node_accepts_revoked_password.py`, an expected failure.
 
 **Review.** An independent model reviewer agrees that no rule on passwords separates the two cases, but finds a trade-off, and no proof that a fix is impossible: the third option works and was not tried.
 It could apply only while the users are unconfirmed. The argument also justifies only `status` and `force-recover`, not all of `INFO` and `CLUSTER`.

@@ -9,6 +9,6 @@
 **Fix.** A configuration with more than 32,768 dots is refused before parsing. A limit for each line would refuse a long inline array of nodes,
 and a limit for each key would need a second TOML lexer.
 
-**Tests.** `guards/deeply_nested_configuration_crashes_node`, `Configuration.RefusesDeeplyNestedKeys`.
+**Tests.** `process/deeply_nested_configuration_crashes_node`, `Configuration.RefusesDeeplyNestedKeys`.
 
 **Cost.** A file is limited to about 3,000 nodes with three IPv4 addresses each.

@@ -10,4 +10,4 @@ Found by a [model review of the tests](test-review.md), and then reproduced on r
 
 **Cost.** The change gets `UNCERTAIN` if no such node answers at both ends of that time. It can take twice as long if one fails meanwhile.
 
-**Test.** `tests/regression/documented/clock_jump_acknowledges_revocation_early.py`.
+**Test.** `tests/regression/security/clock_jump_acknowledges_revocation_early.py`.

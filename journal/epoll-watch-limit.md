@@ -8,6 +8,6 @@
 
 **Fix.** An accepted or outgoing connection that cannot be watched fails like any other. The watchers that a process needs to run at all, such as its listeners, still abort.
 
-**Tests.** `tests/regression/dependencies/epoll_watch_limit_crashes_data_node.py`.
+**Tests.** `tests/regression/process/epoll_watch_limit_crashes_data_node.py`.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ A model tester of that fix showed that this erased a match that had settled duri
 
 **Limit.** The stored keys do not show a carry-over whose receipt has expired, if only the inventory's rating has changed since. That player's rating is reduced again, as a repeated call did in 0.3.0.
 
-**Tests.** `clients/example_ignores_season_of_previous_release`, which fails without the migration, and `clients/season_migration_erases_settled_match`.
+**Tests.** `example/example_ignores_season_of_previous_release`, which fails without the migration, and `example/season_migration_erases_settled_match`.
 
 **Cost.** The backends stop for about four requests for each ranked player.

@@ -8,6 +8,6 @@
 
 **Fix.** Names and items are checked before the work is committed, also for a lone surrogate, which a second tester found. `resume_pending_work` continues after a failure and raises all errors at its end, which also covers a malformed quantity.
 
-**Tests.** `clients/example_name_with_surrogate_loses_item`, `clients/player_name_with_brace_stops_pending_work`, `test_name_without_a_hash_tag_changes_nothing`, `test_work_that_fails_does_not_stop_other_work`.
+**Tests.** `example/example_name_with_surrogate_loses_item`, `example/player_name_with_brace_stops_pending_work`, `test_name_without_a_hash_tag_changes_nothing`, `test_work_that_fails_does_not_stop_other_work`.
 
 **Cost.** None.

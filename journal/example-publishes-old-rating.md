@@ -9,6 +9,6 @@ kept 100 for good, and carried over 950 instead of 500. A repeated old match cou
 
 **Fix.** Each change of a rating increments a version in the player's slot, and stores the match's time there. The leaderboard's script ignores a version below the last one that it has seen.
 
-**Tests.** `clients/example_resumed_match_publishes_old_rating` and `test_repeated_old_match_publishes_the_time_of_the_current_rating`. Both fail without the fix.
+**Tests.** `example/example_resumed_match_publishes_old_rating` and `test_repeated_old_match_publishes_the_time_of_the_current_rating`. Both fail without the fix.
 
 **Cost.** One small hash for each ranked player, and one hash field in the leaderboard's slot. A publication takes three requests less.

@@ -10,7 +10,7 @@
 
 **Failed attempts.** No score layout survives a linear halving: an odd rating leaves half a unit in the time part, which overflows into the rating after a few seasons. Scaling new times by 2^-seasons keeps the order, but loses a bit of precision each season. Rewriting the score at login leaves absent players in the wrong order.
 
-**Tests.** `clients/match_after_season_end_restores_old_rating`, `clients/season_end_reverses_tie_order`, `test_seasons_without_a_login_keep_ratings_and_ties`. `test_season_ends_once_after_crash_at_each_step` now also requires that the time part of a score is unchanged; it used to expect the halved one.
+**Tests.** `example/match_after_season_end_restores_old_rating`, `example/season_end_reverses_tie_order`, `test_seasons_without_a_login_keep_ratings_and_ties`. `test_season_ends_once_after_crash_at_each_step` now also requires that the time part of a score is unchanged; it used to expect the halved one.
 
 **Cost.** A season's end takes one request for each 500 players, and a payout takes about six more reads.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The expiry time includes the certificates of `client_tls.ca_file`. An expired one counts only if the file has no other, so a file that still lists a replaced authority loads as before.
 
-**Tests.** `tests/regression/guards/expiring_client_authority_is_not_reported.py`.
+**Tests.** `tests/regression/security/expiring_client_authority_is_not_reported.py`.
 
 **Cost.** None.

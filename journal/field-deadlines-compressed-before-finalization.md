@@ -8,4 +8,4 @@
 
 **Fix.** They are compressed only from version 3 on, so until then they need the memory that they needed in release 0.3.
 
-**Test.** `store/restart_before_finalization_exceeds_max_memory`.
+**Test.** `memory/restart_before_finalization_exceeds_max_memory`.

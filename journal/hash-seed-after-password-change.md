@@ -12,7 +12,7 @@ A seed without a password is public, and recording it would let clients choose c
 A cursor has no room for a fingerprint of the seed, but this change happens once, so one bit suffices. A controller without a password now records that in the map. A node that finds the entry and has a secret seed
 marks its cursors, and each side refuses the other's. Marking the cursors of the public seed would need no entry, but would change those of running clusters during an upgrade.
 
-**Tests.** `tests/regression/documented/password_change_makes_scan_skip_keys.py` and `first_password_makes_scan_skip_keys.py`.
+**Tests.** `tests/regression/clients/password_change_makes_scan_skip_keys.py` and `first_password_makes_scan_skip_keys.py`.
 
 **Cost.** Two entries in the map. A later password no longer changes the seed.
 

@@ -28,7 +28,7 @@ One error on each older connection after a move, also where the client had a cur
 ## What remains
 
 A connection that is opened after the move cannot be told from a client that means only that shard, or from one with a current topology: all send the same bytes,
-and no request names a topology. `documented/new_connection_with_old_topology_misses_keys` is an expected failure.
+and no request names a topology. `topology/new_connection_with_old_topology_misses_keys` is an expected failure.
 
 | Reply to such a connection | Why it is no fix |
 |---|---|

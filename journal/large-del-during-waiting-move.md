@@ -11,7 +11,7 @@ The first guess, that the move's import held the memory, was wrong.
 **Possible fix.** Abort the writer once those copies exceed half of the available memory, and let a move pause its slots' writes before that.
 With that change the single `DEL` passed 20 of 20 runs, but its other checks were not completed.
 
-**Tests.** `store/large_del_gets_oom_during_snapshot` and `topology/large_del_gets_oom_during_waiting_move`, which keeps the original workload, are expected failures.
+**Tests.** `memory/large_del_gets_oom_during_snapshot` and `topology/large_del_gets_oom_during_waiting_move`, which keeps the original workload, are expected failures.
 The original script deletes 100 keys at a time, so that its other limits still fail CI.
 
 That change was left out: a client that repeats large deletions on a full node could abort every snapshot, and nothing has tested that.

@@ -20,4 +20,4 @@ The repair of a damaged segment is not limited, because it restores a copy of ac
 With no free byte and an intact reserve file, the snapshot after a flush waits up to 30 s for a checkpoint. `cluster status` soon drops the failure of a requested snapshot while the log is below `min_log_size`.
 The race of the failed test itself was not reproduced on demand; the regression script forces the same state.
 
-**Tests.** `guards/failing_snapshot_refuses_deletions`; `BulkFileSystemTest` in `tests/unit/log/storage_test.cc`.
+**Tests.** `disk_space/failing_snapshot_refuses_deletions`; `BulkFileSystemTest` in `tests/unit/log/storage_test.cc`.

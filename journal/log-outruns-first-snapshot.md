@@ -16,5 +16,5 @@ Exactly one half leaves nothing for the writes in flight.
 **Cost.** One shard's snapshot and later entries can take at most 3/5 of the disk, where a log of overwrites could take 9/10. Writes then get `OOM` until the snapshot is stored.
 The rule changes nothing while a log's later entries are below 15% of the disk plus half of its snapshot.
 
-**Tests.** `guards/log_outruns_first_snapshot`, which turns automatic snapshots off so that the log always wins the race; `StorageTest.FullDiskHasSpaceForASnapshotOfHalfOfItsEntries`.
+**Tests.** `disk_space/log_outruns_first_snapshot`, which turns automatic snapshots off so that the log always wins the race; `StorageTest.FullDiskHasSpaceForASnapshotOfHalfOfItsEntries`.
 `test_deleting_half_of_the_keys_recovers` no longer has an expected failure.

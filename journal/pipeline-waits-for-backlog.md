@@ -8,6 +8,6 @@
 
 **Fix.** After one such refusal, the requests that had arrived when its wait began are refused instead of waiting.
 
-**Tests.** `tests/regression/guards/overloaded_pipeline_waits_without_bound.py`.
+**Tests.** `tests/regression/clients/overloaded_pipeline_waits_without_bound.py`.
 
 **Cost.** An overloaded shard refuses some writes that a further wait would have admitted.

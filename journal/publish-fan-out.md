@@ -8,6 +8,6 @@
 
 **Fix.** A subscriber whose copy does not fit into the memory budget is disconnected before the copy is made.
 
-**Tests.** `tests/regression/guards/publish_fan_out_exceeds_memory_limit.py`.
+**Tests.** `tests/regression/memory/publish_fan_out_exceeds_memory_limit.py`.
 
 **Cost.** None. The same subscribers were disconnected before.

@@ -8,6 +8,6 @@
 
 **Fix.** It is blocked first, and handled once the node runs.
 
-**Tests.** `tests/regression/dependencies/reload_during_start_ends_node_for_good.py`.
+**Tests.** `tests/regression/process/reload_during_start_ends_node_for_good.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A reload is refused if the new certificate lacks `client_host` although the loaded one names it, or lacks `host` although the loaded one names only that. The first fix accepted either name, as a second tester showed. Clients need not verify names, so a node still starts with any certificate.
 
-**Tests.** `tests/regression/guards/reload_accepts_client_certificate_of_other_host.py`.
+**Tests.** `tests/regression/security/reload_accepts_client_certificate_of_other_host.py`.
 
 **Cost.** A deliberate change to a certificate without these names needs a restart.

@@ -8,6 +8,6 @@
 
 **Fix.** The callback returns an error, so the node logs the cause and keeps its old files.
 
-**Tests.** `tests/regression/dependencies/reload_of_encrypted_key_hangs_log_node.py`.
+**Tests.** `tests/regression/process/reload_of_encrypted_key_hangs_log_node.py`.
 
 **Cost.** A node also refuses an encrypted key when it starts, instead of prompting.

@@ -13,4 +13,4 @@ accepted the old password for `force-recover`, and the recovery then restored th
 
 **Cost.** The tool must reach that node's client address.
 
-**Tests.** `tests/regression/documented/replaced_password_forces_recovery.py`, and `UnsavedReplica.IsNoCopyOfDiscardedBranch`.
+**Tests.** `tests/regression/security/replaced_password_forces_recovery.py`, and `UnsavedReplica.IsNoCopyOfDiscardedBranch`.

@@ -12,4 +12,4 @@ for the log and is redirected after 250 ms. `SCAN`, `KEYS` and `DBSIZE` use the 
 
 **Cost.** During a freeze, such a read of another slot waits for the key's deletion instead of the watermark.
 
-**Tests.** `test_replica_expires_no_key_of_a_frozen_slot`, and `tests/regression/history/replica_expires_key_renewed_after_slot_move.py`.
+**Tests.** `test_replica_expires_no_key_of_a_frozen_slot`, and `tests/regression/topology/replica_expires_key_renewed_after_slot_move.py`.

@@ -20,7 +20,7 @@ as reads of keys with deadlines already did. If the shard's time has gained over
 **Cost.** One round trip to a log node for each batch of these requests, unless `log.read_mode` is `"lease"`. When a node is cut off, they stall once for up to 1 s.
 A node that reaches no log node then serves for 10 s by its own clock, as documented.
 
-**Test.** `tests/regression/documented/resumed_node_serves_deleted_user.py`. It used to pass at times, probably because the deletion reached the paused node's socket before the connection timed out. It now deletes the user later.
+**Test.** `tests/regression/security/resumed_node_serves_deleted_user.py`. It used to pass at times, probably because the deletion reached the paused node's socket before the connection timed out. It now deletes the user later.
 
 **Corrections.** An independent model reviewer found two gaps.
 

@@ -32,7 +32,7 @@ four fifths of the keys are deleted. Release 0.2 loads all of it.
 
 - The controller does not move such a copy to another node by itself.
 - If a shard grew and shrank again while the node was away, the node notices only its own size, up to half a second late.
-- After a restart of every node with a limit below the data there is no primary, so every copy loads: `store/full_restart_with_lower_limit_exceeds_max_memory`.
+- After a restart of every node with a limit below the data there is no primary, so every copy loads: `memory/full_restart_with_lower_limit_exceeds_max_memory`.
   No node can both hold that data and keep the limit. Leaving every copy empty would stop the shard, and with it the deletions that make it fit.
 
 **Review.** An independent model reviewer finds a trade-off in the last item, and no proof that a fix is impossible. A copy could stop loading at 110% and say so in `status`.

@@ -8,6 +8,6 @@
 
 **Fix.** The ports of a node share a 64th of `max_memory` for sources, with 1 to 64 MiB for each.
 
-**Tests.** `tests/regression/guards/read_caches_make_writes_fail.py`.
+**Tests.** `tests/regression/memory/read_caches_make_writes_fail.py`.
 
 **Cost.** On a small node, scripts are compiled again sooner, and one that is only cached gets `NOSCRIPT` sooner.

@@ -30,4 +30,4 @@ The script `slow_log_disk_stalls_snapshots_until_oom`, and `SnapshotUpload.Keeps
 
 While a site is silent, a snapshot that is larger than the queue takes 1 s longer.
 Up to 16 MiB of queue for each upload, and at most 1/256 of `max_memory`. With a fixed 16 MiB, a snapshot took a full node of 128 MiB to 180 MiB,
-which `tests/regression/guards/writes_without_growth_flag_exceed_memory_limit.py` showed. On a node below about 1 GiB, a slow member can therefore still pace the upload.
+which `tests/regression/memory/writes_without_growth_flag_exceed_memory_limit.py` showed. On a node below about 1 GiB, a slow member can therefore still pace the upload.

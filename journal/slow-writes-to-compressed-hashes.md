@@ -1,6 +1,6 @@
 # Slow writes to compressed hashes exceed 110% of a small `max_memory` (open)
 
-**Found by** one run of `guards/writes_without_growth_flag_exceed_memory_limit` at a load average above 140 on 32 cores. Its `HEXPIRE` case then passed 32 runs at a load of about 90, with at most 135 MiB.
+**Found by** one run of `memory/writes_without_growth_flag_exceed_memory_limit` at a load average above 140 on 32 cores. Its `HEXPIRE` case then passed 32 runs at a load of about 90, with at most 135 MiB.
 
 **Symptom.** A full node with a limit of 128 MiB reached 143 MiB while a client set deadlines on the fields of compressed hashes. With four such clusters and their clients on three cores, 8 of 24 runs exceeded 140 MiB.
 The first guess was that the node lacked CPU time, but confining only the nodes to a busy core changed nothing. A slow client is enough: with 0.4 s between its pipelines, the primary peaks at 139 to 144 MiB. The highest peak of any run was 146 MiB.
@@ -12,4 +12,4 @@ They take no reservation, their bound does not depend on `max_memory`, and the p
 **Failed attempts,** on three cores. With one compression task for each 16 MiB of the limit, 5 of 16 runs exceeded 140 MiB. With the same bound on the submitted batches, the buffers fell to 17, but 2 of 12 runs reached 141 MiB.
 Neither change was kept.
 
-**Test.** `guards/slow_field_expiry_exceeds_memory_limit` is an expected failure. The first script is unchanged, and can still fail on a machine that delays its client this much.
+**Test.** `memory/slow_field_expiry_exceeds_memory_limit` is an expected failure. The first script is unchanged, and can still fail on a machine that delays its client this much.

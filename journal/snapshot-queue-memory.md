@@ -9,7 +9,7 @@
 **Fix.** What writes add to the queue is reserved, and the snapshot fails and is retried if that exceeds half of the available memory. The scan's own sections never fail it, so a full node can still snapshot a large element.
 With all of the available memory, other writes still got `OOM` for a moment, because the upload frees its queue after the job has ended.
 
-**Test.** `tests/regression/guards/writes_during_slow_snapshot_exceed_memory_limit.py`.
+**Test.** `tests/regression/memory/writes_during_slow_snapshot_exceed_memory_limit.py`.
 
 **Cost.** On a nearly full node, a snapshot fails while writes touch keys faster than the log nodes store them.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The receive buffer becomes the output, as for any other large reply, and the gateway's replies are inserted in place.
 
-**Test.** `store/split_block_reply_exceeds_max_memory`.
+**Test.** `memory/split_block_reply_exceeds_max_memory`.
 
 **What remains.** A request's published messages still cross the link as one item, which a gateway of 0.3 requires, and are decoded in one step: `store/large_publication_stalls_gateway`. Splitting them was not attempted.

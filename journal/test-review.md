@@ -265,5 +265,5 @@ Two models that wrote none of them read them. Edits that are not listed are as s
 | `test_command_for_every_listed_primary_covers_a_new_shard` repeats one refused `FLUSHALL` | Weaker | The [refusal](flush-during-first-freeze.md) is new. The older one has the same text, and is accepted too. |
 | Two tests of frozen slots fetch the topology first | As strict | Their assertions are unchanged. |
 | `Archive.wait_until_archived` accepts the time of a migration's load | Weaker | It does so for every caller. |
-| `guards/log_outruns_first_snapshot` requests its snapshot | Another workload | It fails without the fix. The previous script passed 5 of 5 runs with the fix. |
+| `disk_space/log_outruns_first_snapshot` requests its snapshot | Another workload | It fails without the fix. The previous script passed 5 of 5 runs with the fix. |
 | `store_compress_everything` scans fewer unchanged keys on a replica | No verdict | Replicas [could not catch up](urgent-input-starves-timers.md) under ASan. Unchanged keys are now compressed later. |

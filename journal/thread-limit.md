@@ -10,6 +10,6 @@
 
 **Rejected.** With `std::launch::deferred` as a fallback, libstdc++ has already moved from the function when it falls back.
 
-**Tests.** `dependencies/thread_limit_crashes_data_nodes`.
+**Tests.** `process/thread_limit_crashes_data_nodes`.
 
 **Cost.** A worker that needs its first offload or TLS thread stalls while the limit lasts, and its shards then fail over.

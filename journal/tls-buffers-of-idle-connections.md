@@ -8,6 +8,6 @@
 
 **Fix.** A custom BIO reads from the receive buffer and appends to the send buffer, so a connection keeps no ciphertext.
 
-**Tests.** `tests/regression/dependencies/idle_tls_buffers_make_writes_fail.py`.
+**Tests.** `tests/regression/memory/idle_tls_buffers_make_writes_fail.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** close_notify ends the input, also for a connection that moves between workers. A node sends its own before an orderly close.
 
-**Tests.** `tests/regression/dependencies/blpop_pops_after_tls_close_notify.py`.
+**Tests.** `tests/regression/clients/blpop_pops_after_tls_close_notify.py`.
 
 **Cost.** One more record for each closed connection.

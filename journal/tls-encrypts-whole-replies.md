@@ -8,6 +8,6 @@
 
 **Fix.** Output above 1 MiB takes the path of shared output, which encrypts 1 MiB in each iteration of the event loop. That includes connections between nodes.
 
-**Tests.** `tests/regression/dependencies/large_tls_reply_exceeds_memory_limit.py` and `large_tls_reply_stalls_worker.py`.
+**Tests.** `tests/regression/memory/large_tls_reply_exceeds_memory_limit.py` and `large_tls_reply_stalls_worker.py`.
 
 **Cost.** One more copy of such output, in parts.

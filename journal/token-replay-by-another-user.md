@@ -28,6 +28,6 @@ expire.
 
 A token of release 0.3 stores neither its user nor the keys that its script has read, so nothing tells its owner's resend from another user's.
 Refusing the resends of all users with key patterns would take the first reply from their own retries. Until finalization, a token must also stay valid on release 0.3 after a rollback,
-which rejects a fingerprint with the user. `guards/token_of_previous_release_reveals_reply` is an expected failure.
+which rejects a fingerprint with the user. `security/token_of_previous_release_reveals_reply` is an expected failure.
 
 Running the script again as the resending user and undoing it would not decide either: the first execution has changed the data, so the second can take a branch that skips the forbidden read.

@@ -10,6 +10,6 @@
 
 Waiting for every copy without a feed was tried first. Copies report their positions once a second, so that delayed nearly every trim under writes.
 
-**Tests.** `tests/regression/history/snapshot_during_route_failure_fails_site_writes.py`.
+**Tests.** `tests/regression/clients/snapshot_during_route_failure_fails_site_writes.py`.
 
 **Cost.** The trims of a shard with site clients happen up to 2.5 s later, and a lagging gateway delays them for at most 2 minutes. No trim waits while a disk is short of space. `Watch` has a new field, which release 0.3 ignores.

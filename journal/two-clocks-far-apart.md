@@ -29,7 +29,7 @@ In that state no write with a lifetime succeeds. Below it, a lifetime can still 
 Take clocks A and B, with B ahead by `d`. The nodes see the same readings whether A or B is right. `SET k v PX n` must store one absolute deadline, which
 `PEXPIRETIME` shows and a successor inherits. Below `B + n`, the key expires early if B turns out to be right. Above `A + n`, it expires late if A does.
 So a write that is accepted is wrong by up to `d` in one of the two cases, and late expiry is the one that loses no data. Only refusing it is always right, and real clocks always differ.
-The expected failure `documented/small_clock_offset_extends_lifetimes` shows it.
+The expected failure `clocks/small_clock_offset_extends_lifetimes` shows it.
 
 **Review.** An independent model reviewer agrees for a slow drift, and for an offset that predates the nodes' start. For a step, which the expected failure uses, the argument is **refuted**, because it ignores earlier readings.
 If both clocks agreed and one then jumps against both elapsed-time clocks, that one is wrong, given that at most one is. The primary could follow the other, or refuse, without refusing ordinary skew.

@@ -8,6 +8,6 @@
 
 **Fix.** A key rule takes constant time, and duplicates are dropped when the rules are described. A node parses only the users that have changed.
 
-**Tests.** `guards/users_with_many_patterns_time_out_acl_changes`.
+**Tests.** `security/users_with_many_patterns_time_out_acl_changes`.
 
 **Cost.** None.

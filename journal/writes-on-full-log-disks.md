@@ -15,7 +15,7 @@ Refusing every deletion inside the headroom would be simpler, but if something e
 `FLUSHTOKENS`, `SCRIPT FLUSH` and `FUNCTION FLUSH` are now admitted like `FLUSHALL`, which does not remove their data.
 
 **Tests.** `full_log_disks_admit_scripts_and_tokens.py`, `concurrent_large_sets_fill_log_disks.py` and `expiry_on_full_log_disks_stops_cluster.py` in `tests/regression/guards`;
-`tests/regression/documented/deletions_exhaust_disk_reserve.py`; `tests/unit/server/write_limits_test.cc`; `ExpiryTest.FullLogDefersTheDeletionsThatFreeNoDiskSpace`.
+`tests/regression/disk_space/deletions_exhaust_disk_reserve.py`; `tests/unit/server/write_limits_test.cc`; `ExpiryTest.FullLogDefersTheDeletionsThatFreeNoDiskSpace`.
 
 **Cost.** A write above 512 KiB that is not a record group waits one more round trip, during which its shard is paused, and is refused on full disks. There, small keys are deleted at the pace of the snapshots.
 

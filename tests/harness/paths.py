@@ -14,7 +14,7 @@ KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
 CLOCK_SHIM = REPOSITORY_ROOT / "build" / "libclock_shim.so"
 RELEASED_KEELKV = {
     version: REPOSITORY_ROOT / "build" / "previous-release" / version / "keelkv"
-    for version in ("0.2.0", "0.3.0")
+    for version in ("0.2.0", "0.3.0", "0.4.0")
 }
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 

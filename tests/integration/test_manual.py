@@ -61,4 +61,4 @@ def test_known_issues_name_exactly_the_expected_failures():
         if "\nKNOWN_ISSUE = " in path.read_text()
     }
     section = read_file("README.md").partition("## Known issues")[2].partition("\n## ")[0]
-    assert set(re.findall(r"`([a-z]+/[a-z0-9_]+)`", section)) == open_names
+    assert set(re.findall(r"`([a-z_]+/[a-z0-9_]+)`", section)) == open_names

@@ -10,7 +10,7 @@
 """
 
 from regression.backup.backup_helpers import Archive, call_checked, list_keys, mark_time
-from regression.documented.cluster_helpers import DATA_NODES, SEED_ADDRESSES, SmallCluster
+from regression.support.cluster_helpers import DATA_NODES, SEED_ADDRESSES, SmallCluster
 from regression.scenario import IS_CONTROL, Router, SetupError, run_main
 
 

@@ -3,7 +3,7 @@
 import re
 
 from regression.backup.backup_helpers import Archive, create_router, format_time, mark_time
-from regression.documented.cluster_helpers import (
+from regression.support.cluster_helpers import (
     Clocks,
     call_checked,
     get_site,

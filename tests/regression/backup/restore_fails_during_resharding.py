@@ -8,7 +8,7 @@
 import threading
 
 from regression.backup.backup_helpers import Archive, call_checked, create_router
-from regression.documented.cluster_helpers import SmallCluster
+from regression.support.cluster_helpers import SmallCluster
 from regression.scenario import IS_CONTROL, run_main
 
 

@@ -10,7 +10,7 @@ import re
 import time
 
 from regression.backup.backup_helpers import Archive, create_router, format_time, mark_time
-from regression.documented.cluster_helpers import Clocks, SmallCluster, leave_two_machines
+from regression.support.cluster_helpers import Clocks, SmallCluster, leave_two_machines
 from regression.scenario import IS_CONTROL, run_keelkv, run_main
 
 

@@ -12,7 +12,7 @@ import time
 
 from regression.backup.backup_helpers import Archive, format_time, mark_time
 from regression.backup.disputed_time import check_key_is_restorable
-from regression.documented.cluster_helpers import DATA_NODES, Clocks, SmallCluster, call_checked
+from regression.support.cluster_helpers import DATA_NODES, Clocks, SmallCluster, call_checked
 from regression.scenario import IS_CONTROL, Connection, Router, poll_until, run_main
 
 

@@ -5,7 +5,7 @@ import subprocess
 
 from harness.paths import RELEASED_KEELKV
 from regression.backup.disputed_time import restore_before_disputed_write
-from regression.documented.cluster_helpers import SmallCluster
+from regression.support.cluster_helpers import SmallCluster
 from regression.scenario import run_main
 
 

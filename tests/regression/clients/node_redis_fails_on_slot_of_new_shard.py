@@ -11,7 +11,7 @@ import itertools
 import time
 
 from regression.clients.stock_clients import CounterClient
-from regression.documented.cluster_helpers import get_site_address
+from regression.support.cluster_helpers import get_site_address
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 from regression.topology.deployment import Deployment, get_slot
 

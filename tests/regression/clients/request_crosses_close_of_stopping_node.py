@@ -10,7 +10,7 @@ import os
 import signal
 import socket
 
-from regression.documented.cluster_helpers import SmallCluster, call_checked
+from regression.support.cluster_helpers import SmallCluster, call_checked
 from regression.scenario import IS_CONTROL, NO_REPLY, Connection, run_main
 
 KNOWN_ISSUE = "RESP cannot announce a close, so a request can cross it"

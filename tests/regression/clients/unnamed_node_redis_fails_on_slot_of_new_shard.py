@@ -10,7 +10,7 @@ import json
 import subprocess
 
 from regression.clients.stock_clients import CLIENTS_DIRECTORY
-from regression.documented.cluster_helpers import get_site_address
+from regression.support.cluster_helpers import get_site_address
 from regression.scenario import IS_CONTROL, Connection, run_main
 from regression.topology.deployment import Deployment, get_slot
 

@@ -7,7 +7,7 @@
 
 import time
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import LogCluster
 from regression.log.two_site_outage import can_write
 from regression.scenario import IS_CONTROL, poll_until, run_main

@@ -16,7 +16,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import DATA_NODES, LogCluster
 from regression.scenario import EXECUTABLE, IS_CONTROL, ErrorReply, wait_until
 from regression.topology.deployment import format_toml

@@ -14,7 +14,7 @@ import threading
 import time
 from pathlib import Path
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import LogCluster, MachineImage
 from regression.log.memory_image import Proxy
 from regression.scenario import IS_CONTROL, ErrorReply, run_main

@@ -8,7 +8,7 @@
 
 import time
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import DATA_NODES, LogCluster
 from regression.log.separate_recoveries import recover_after_wrong_clock
 from regression.scenario import run_main

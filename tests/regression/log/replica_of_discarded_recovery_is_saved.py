@@ -7,7 +7,7 @@
 4. Expected: the 10 keys read back.
 """
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import DATA_NODES, LogCluster
 from regression.log.separate_recoveries import recover_after_wrong_clock
 from regression.scenario import run_main, wait_until

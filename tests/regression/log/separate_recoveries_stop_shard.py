@@ -6,7 +6,7 @@
 3. Expected: the 100 keys read back. If the shard waits, the advice of `status` has to keep them.
 """
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import DATA_NODES, LogCluster
 from regression.log.separate_recoveries import recover_after_wrong_clock
 from regression.scenario import SetupError, run_main, wait_until

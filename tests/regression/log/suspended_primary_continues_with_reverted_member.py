@@ -9,7 +9,7 @@
 
 import time
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import LogCluster, MachineImage
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 

@@ -8,7 +8,7 @@
 
 import time
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import LogCluster, prefer_memory_file_system
 from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 

@@ -9,7 +9,7 @@
 
 import time
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.log.log_faults import DATA_NODES, LogCluster
 from regression.scenario import IS_CONTROL, SetupError, run_main
 

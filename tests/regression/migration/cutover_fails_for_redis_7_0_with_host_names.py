@@ -7,7 +7,7 @@
 """
 
 from harness.paths import REPOSITORY_ROOT
-from regression.dependencies.tls_files import create_tls_options
+from regression.support.tls_files import create_tls_options
 from regression.migration.sources import TLS_SETTINGS, Scenario
 from regression.scenario import IS_CONTROL, run_main
 

@@ -6,7 +6,7 @@
 The control uses 127.0.0.1 in both places.
 """
 
-from regression.dependencies.tls_files import create_tls_options
+from regression.support.tls_files import create_tls_options
 from regression.migration.sources import TLS_SETTINGS, Import, Scenario
 from regression.scenario import IS_CONTROL, run_keelkv, run_main
 

@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 
 from harness.peers import REFERENCE_SERVER
-from regression.dependencies.tls_files import create_tls_options
+from regression.support.tls_files import create_tls_options
 from regression.scenario import (
     EXECUTABLE,
     IS_CONTROL,

@@ -6,7 +6,7 @@
 3. The import must load that slot from its new owner.
 """
 
-from regression.dependencies.tls_files import create_tls_options
+from regression.support.tls_files import create_tls_options
 from regression.migration.sources import TLS_SETTINGS, Scenario, get_key_slot, join_nodes
 from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 

@@ -10,7 +10,7 @@ lease.
 
 import time
 
-from regression.documented.cluster_helpers import Clocks
+from regression.support.cluster_helpers import Clocks
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
 

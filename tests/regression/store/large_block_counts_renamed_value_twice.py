@@ -6,7 +6,7 @@
 3. Another client's SET must never get OOM.
 """
 
-from regression.documented.cluster_helpers import SmallCluster
+from regression.support.cluster_helpers import SmallCluster
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
 from regression.store.store_helpers import LatencyProbe, call_checked, call_pipeline
 

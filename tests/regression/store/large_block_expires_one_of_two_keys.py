@@ -10,7 +10,7 @@
 
 import time
 
-from regression.documented.cluster_helpers import SmallCluster
+from regression.support.cluster_helpers import SmallCluster
 from regression.scenario import IS_CONTROL, Connection, run_main
 from regression.store.store_helpers import (
     call_checked,

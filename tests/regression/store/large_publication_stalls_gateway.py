@@ -5,7 +5,7 @@
 2. Another client of that address sends PING meanwhile.
 """
 
-from regression.documented.cluster_helpers import SmallCluster, get_site
+from regression.support.cluster_helpers import SmallCluster, get_site
 from regression.scenario import IS_CONTROL, Connection, Router, run_main
 from regression.store.store_helpers import LatencyProbe, call_checked
 

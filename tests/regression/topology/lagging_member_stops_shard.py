@@ -9,7 +9,7 @@ import os
 import signal
 
 from harness import KEELKV_INSTRUMENTED
-from regression.documented.cluster_helpers import get_site_address
+from regression.support.cluster_helpers import get_site_address
 from regression.scenario import IS_CONTROL, Connection, poll_until, run_main, wait_until
 from regression.topology.deployment import Deployment
 

@@ -6,7 +6,7 @@
 4. Each slow client continues on its old connection to shard 2, which must refuse it.
 """
 
-from regression.documented.cluster_helpers import SmallCluster, call_checked, get_site_address
+from regression.support.cluster_helpers import SmallCluster, call_checked, get_site_address
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
 

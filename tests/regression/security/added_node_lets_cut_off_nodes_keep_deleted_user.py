@@ -1,0 +1,18 @@
+"""A revocation holds on every node once it is acknowledged.
+
+1. data-a1 and data-b1 run in a network namespace of their own. Cut them off from all other nodes,
+   but not from each other.
+2. The operator adds data-a2 to replace lost capacity. The control does not.
+3. Delete the user `game` through data-c1.
+4. If that is acknowledged, data-b1 must refuse a new connection of the user, 12 s later too.
+"""
+
+from regression.security.cut_off_data_nodes import run_with_added_node
+from regression.scenario import run_main
+
+
+def main():
+    return run_with_added_node("data-a2")
+
+
+run_main(main)
