@@ -35,7 +35,10 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/schemas.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/modules.cmake)
+set_source_files_properties(src/base/release.cc PROPERTIES
+                            COMPILE_DEFINITIONS KEELKV_VERSION="${PROJECT_VERSION}")
 
 add_executable(keelkv src/main.cc)
 target_link_libraries(keelkv PRIVATE keelkv_cli_release)

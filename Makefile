@@ -1,6 +1,10 @@
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
 PYTHON := /usr/bin/python3
+# ccache needs these for precompiled headers, and base_dir to share results between checkouts.
+export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_ctime,include_file_mtime
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
 # The regression scripts mostly wait, but some of them fill several GB of memory.

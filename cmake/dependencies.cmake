@@ -8,8 +8,7 @@ find_package(OpenSSL 3 REQUIRED)
 add_library(keelkv_dependencies INTERFACE)
 target_include_directories(keelkv_dependencies INTERFACE src)
 target_include_directories(keelkv_dependencies SYSTEM INTERFACE /usr/include/lua5.1)
-target_compile_definitions(keelkv_dependencies INTERFACE
-  KEELKV_VERSION="${PROJECT_VERSION}" SPDLOG_FMT_EXTERNAL TOML_HEADER_ONLY=1)
+target_compile_definitions(keelkv_dependencies INTERFACE SPDLOG_FMT_EXTERNAL TOML_HEADER_ONLY=1)
 
 set(static_library_names lua5.1-cjson lua5.1-bitop lua5.1-c++ zstd)
 if(KEELKV_SANITIZERS)

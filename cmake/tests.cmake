@@ -6,6 +6,9 @@ include(GoogleTest)
 file(GLOB_RECURSE test_sources tests/*.cc)
 set_source_files_properties(${test_sources} PROPERTIES COMPILE_DEFINITIONS KEELKV_HAS_INJECTION=1)
 
+add_precompiled_headers(test_headers <gmock/gmock.h> <gtest/gtest.h>)
+target_link_libraries(test_headers PRIVATE GTest::gmock_main)
+
 # Builds every source file under `directory` into GoogleTest executable `name`.
 function(add_test_executable name directory library)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
@@ -13,6 +16,7 @@ function(add_test_executable name directory library)
     add_executable(${name} ${sources})
     target_include_directories(${name} PRIVATE tests)
     target_link_libraries(${name} PRIVATE ${library} GTest::gmock_main ${rapidcheck_library})
+    target_precompile_headers(${name} REUSE_FROM test_headers)
     gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()

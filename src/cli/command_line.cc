@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/release.h"
 #include "cli/subcommands.h"
 #include "io/file_descriptor.h"
 
@@ -45,7 +46,7 @@ int run_command_line(int argument_count, char** arguments) {
   io::reserve_descriptors(kReservedDescriptorCount);
 
   CLI::App application("KeelKV: a durable in-memory database that speaks Redis Cluster", "keelkv");
-  application.set_version_flag("--version", "keelkv " KEELKV_VERSION);
+  application.set_version_flag("--version", fmt::format("keelkv {}", get_release()));
   application.require_subcommand(1);
   application.failure_message(describe_usage_error);
   for (const AddCommand add_command : kSubcommands) add_command(application);

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/overloaded.h"
+#include "base/release.h"
 #include "control/election_order.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
@@ -170,7 +171,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
           {*this, log_client_.get_client(), snapshots_, view_, host.get_shared_state_policy()}) {
   NodeView& self = view_.nodes[self_.name];
   self.set_reachable(true, MonotonicClock::now());
-  self.version = KEELKV_VERSION;
+  self.version = get_release();
   self.capacity_bytes = config::resolve_max_memory_bytes(node);
   log_client_.get_client().set_log_nodes(list_known_log_nodes(get_map(), configuration_));
   tick_timer_.start_periodic(StatusExchange::kTickInterval);

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/release.h"
 #include "control/cluster_view.h"
 #include "io/process_memory.h"
 #include "io/prometheus.h"
@@ -184,9 +185,10 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
 
 void add_node_metrics(const NodeContext& node, Scrape& scrape) {
   MetricSet& metrics = scrape.metrics;
-  metrics.add_gauge(
-      "keelkv_node_info", "Identity of this data node.", 1,
-      {{"node", node.self.name}, {"site", node.self.site}, {"version", KEELKV_VERSION}});
+  metrics.add_gauge("keelkv_node_info", "Identity of this data node.", 1,
+                    {{"node", node.self.name},
+                     {"site", node.self.site},
+                     {"version", std::string(get_release())}});
   metrics.add_gauge("keelkv_memory_bytes", "Memory of the data of all copies.", node.data_bytes);
   metrics.add_gauge("process_resident_memory_bytes", "Resident set size.",
                     io::read_resident_bytes());

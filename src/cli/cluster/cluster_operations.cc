@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/cluster_version.h"
+#include "base/release.h"
 #include "cli/cluster/status_table.h"
 #include "config/configuration.h"
 
@@ -146,7 +147,7 @@ Result<std::string> describe_finalization(const Json& status) {
     return make_error(ErrorCode::kInvalidArgument,
                       "upgrade these processes to release {} before finalizing: {}, and any other "
                       "for which `keelkv cluster status` shows an older release",
-                      KEELKV_VERSION, cluster.at("reported_by").get<std::string>());
+                      get_release(), cluster.at("reported_by").get<std::string>());
   }
   if (cluster.at("version") == cluster.at("newest_version")) return "";
   return "waiting for every log node to store the cluster version";

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/release.h"
+
 namespace keelkv::control {
 
 void set_initial_version(MapEditor& editor, const ClusterView& view) {
@@ -32,7 +34,7 @@ Status begin_finalization(MapEditor& editor, const ClusterView& view) {
   }
   if (!outdated_names.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "upgrade these processes to release {} before finalizing: {}", KEELKV_VERSION,
+                      "upgrade these processes to release {} before finalizing: {}", get_release(),
                       fmt::join(outdated_names, ", "));
   }
   editor.apply_change(make_version_entry(kRequiredVersionKey, kNewestClusterVersion));

@@ -8,6 +8,7 @@
 
 #include "base/logging.h"
 #include "base/random.h"
+#include "base/release.h"
 #include "config/peer_context.h"
 #include "io/http_server.h"
 #include "io/prometheus.h"
@@ -327,7 +328,7 @@ class LogNode final : private ProtocolHandler {
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
     status.stored_bytes = count_stored_bytes(statistics.is_disk_full);
     status.cluster_id = storage_->get_durable_cluster_id();
-    status.release = KEELKV_VERSION;
+    status.release = get_release();
     status.stored_version = storage_->get_cluster_version();
     status.outdated_peers = context_.versions->list_outdated_peers(MonotonicClock::now());
     status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {

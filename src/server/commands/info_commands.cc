@@ -4,6 +4,7 @@
 
 #include <sys/resource.h>
 
+#include "base/release.h"
 #include "io/process_memory.h"
 #include "server/commands/session_commands.h"
 
@@ -65,7 +66,7 @@ void add_server_fields(const Session& session, InfoText& info) {
   const Duration uptime = MonotonicClock::now() - node.start_time;
   info.add_field("redis_version", kRedisVersion);
   info.add_field("server_name", "keelkv");
-  info.add_field("keelkv_version", KEELKV_VERSION);
+  info.add_field("keelkv_version", get_release());
   info.add_field("redis_mode", "cluster");
   info.add_field("server_mode", "cluster");
   info.add_field("os", "Linux");
