@@ -12,9 +12,12 @@ enum class ClusterVersion : std::uint32_t {
   k1,  // This is the version of release 0.2.
   k2,  // This is the version of release 0.3.
   k3,  // This is the version of release 0.4.
+  k4,  // This is the version of release 0.5.
 };
 
-inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k3;
+// This build reads the stored data of every version, but writes and sends nothing below this one.
+inline constexpr ClusterVersion kOldestClusterVersion = ClusterVersion::k3;
+inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k4;
 
 // Returns the number that operators see.
 constexpr std::uint32_t get_version_number(ClusterVersion version) {
