@@ -3,7 +3,7 @@
 usage: PYTHONPATH=tests:bench python3 bench/variants.py [OPTIONS] LABEL:SCENARIO[,KEY=VALUE...]
 
     --seconds N   the duration of each measurement
-    --stages      adds a line with the stages of requests and the phases of the workers
+    --stages      adds the stages of requests, the phases of the workers and the threads' times
 
 A KEY is a setting of the configuration file, such as log.read_mode, or one of these:
 
@@ -52,7 +52,8 @@ from comparison.measuring import (
 )
 from comparison.servers import Server, run_process, start_keelkv, start_valkey
 from comparison.site_traffic import measure_site_traffic
-from comparison.stages import STAGE_HEADER, format_stages, scrape_data_nodes
+from comparison.stages import STAGE_HEADER, format_stages, scrape_nodes
+from comparison.thread_times import THREAD_HEADER, format_thread_times, sample_threads
 from harness import KEELKV, LocalCluster, wait_until
 from harness.client_sites import make_bench_site_options
 from harness.processes import is_process_running, read_resident_bytes
@@ -197,12 +198,18 @@ def format_row(run: Any, floor: dict[str, float], core_counts: list[float]) -> s
 
 
 def measure_stages(cluster: LocalCluster, bench: Any, seconds: int) -> str:
-    names = [node["name"] for node in cluster.get_status()["nodes"] if node["role"] == "data"]
+    nodes = cluster.get_status()["nodes"]
+    names = [node["name"] for node in nodes]
+    pids_by_role = {
+        role: [node["pid"] for node in nodes if node["role"] == role] for role in ("data", "log")
+    }
     bench.wait_until_measuring()
-    start = scrape_data_nodes(cluster, names)
+    start, thread_start = scrape_nodes(cluster, names), sample_threads(pids_by_role)
     time.sleep(max(seconds - 1.5, 0.1))  # The first second of the measurement has passed.
+    thread_times = format_thread_times(thread_start, sample_threads(pids_by_role))
     has_stages = any("stage=" in series for series in start.totals)
-    return "\n" + format_stages(start, scrape_data_nodes(cluster, names)) if has_stages else ""
+    stages = "\n" + format_stages(start, scrape_nodes(cluster, names)) if has_stages else ""
+    return f"{stages}\n{thread_times}"
 
 
 @contextmanager
@@ -284,7 +291,7 @@ def main() -> None:
     arguments = parser.parse_args()
     print(HEADER)
     if arguments.stages:
-        print(STAGE_HEADER)
+        print(STAGE_HEADER, THREAD_HEADER, sep="\n")
     if any("fault" in variant.values for variant in arguments.variants):
         print(FAULT_HEADER)
     if any("disturbances" in variant.values for variant in arguments.variants):

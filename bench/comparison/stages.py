@@ -14,20 +14,25 @@ PHASES = ("receive", "execute", "send", "background")
 STAGE_HEADER = (
     f"  p50/p99 us of {' '.join(STAGES)}: {' | '.join(KINDS)}"
     f" | cores: {' '.join(PHASES)} | iterations k/s, p50/p99/p99.99 us"
+    " | p50/p99 us of commits, of journal syncs"
 )
 
 
 @dataclass
 class Scrape:
     time_s: float
-    totals: Counter[str]  # Each series, with its labels, is summed over the data nodes.
+    totals: Counter[str]  # Each series, with its labels, is summed over the nodes.
 
 
-def scrape_data_nodes(cluster: LocalCluster, node_names: list[str]) -> Scrape:
+def scrape_nodes(cluster: LocalCluster, node_names: list[str]) -> Scrape:
     totals: Counter[str] = Counter()
     for name in node_names:
         page = fetch_page(get_metrics_address(cluster, name))
-        samples = re.findall(r"^(keelkv_(?:request_stage|worker)\S+) (\S+)$", page, re.MULTILINE)
+        samples = re.findall(
+            r"^(keelkv_(?:request_stage|worker|log_sync|commit_seconds)\S+) (\S+)$",
+            page,
+            re.MULTILINE,
+        )
         totals.update({series: float(value) for series, value in samples})
     return Scrape(time.time(), totals)
 
@@ -49,11 +54,12 @@ def format_stages(start: Scrape, end: Scrape) -> str:
     increases = {series: total - start.totals[series] for series, total in end.totals.items()}
 
     def format_quantiles(prefix: str, *quantiles: float) -> str:
-        buckets = sorted(
-            (float(series.split('"')[-2]), float(count))
-            for series, count in increases.items()
-            if series.startswith(prefix)
-        )
+        counts_by_bound: dict[float, float] = {}
+        for series, count in increases.items():
+            if series.startswith(prefix):
+                bound = float(series.split('"')[-2])
+                counts_by_bound[bound] = counts_by_bound.get(bound, 0) + count
+        buckets = sorted(counts_by_bound.items())
         return "/".join(f"{compute_quantile(buckets, value) * 1e6:.0f}" for value in quantiles)
 
     def compute_rate(text: str) -> float:
@@ -69,4 +75,7 @@ def format_stages(start: Scrape, end: Scrape) -> str:
     columns.append(" ".join(f"{count:.1f}" for count in core_counts))
     iteration_rate = compute_rate("keelkv_worker_iteration_seconds_count")
     durations = format_quantiles("keelkv_worker_iteration_seconds_bucket", 0.5, 0.99, 0.9999)
-    return "  " + "|".join([*columns, f"{iteration_rate / 1000:.0f} {durations}"])
+    columns.append(f"{iteration_rate / 1000:.0f} {durations}")
+    histograms = ("keelkv_commit_seconds_bucket", "keelkv_log_sync_seconds_bucket")
+    columns.append(" ".join(format_quantiles(name, 0.5, 0.99) for name in histograms))
+    return "  " + "|".join(columns)
