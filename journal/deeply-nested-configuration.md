@@ -1,5 +1,7 @@
 # A deeply nested TOML key crashed a node
 
+[thread-stacks-and-limits.md](thread-stacks-and-limits.md) supersedes this fix.
+
 **Found by** an independent model tester of limits and bad input.
 
 **Symptom.** `KEELKV ADD-NODE` with a key of a million dotted parts ended the node that received it.

@@ -1,5 +1,7 @@
 # A limit on tasks aborted nodes
 
+[thread-stacks-and-limits.md](thread-stacks-and-limits.md) supersedes this fix.
+
 **Found by** an independent model tester of system calls.
 
 **Symptom.** While `pthread_create` returned `EAGAIN`, a snapshot aborted one replica after the other.

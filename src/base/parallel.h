@@ -44,19 +44,22 @@ class ReadAhead {
  public:
   using Read = std::function<Result<std::string>(std::size_t index)>;
 
-  // With a `window` of 0, take_next() calls `read` itself.
+  // With a `window` of 0, and for each thread that cannot start, take_next() calls `read` itself.
   ReadAhead(std::size_t count, std::size_t window, Read read)
       : count_(count), read_(std::move(read)), readers_(std::min(count, window)) {
     for (std::size_t index = 0; index < readers_.size(); ++index) {
-      readers_[index].thread = start_thread(
+      Result<std::jthread> thread = try_start_thread(
           [this, index](const std::stop_token& stop_token) { run_reader(index, stop_token); });
+      if (thread) readers_[index].thread = *std::move(thread);
     }
   }
 
   // Precondition: called at most `count` times.
   Result<std::string> take_next() {
-    if (readers_.empty()) return read_(next_index_++);
-    Reader& reader = readers_[next_index_++ % readers_.size()];
+    const std::size_t index = next_index_++;
+    if (readers_.empty()) return read_(index);
+    Reader& reader = readers_[index % readers_.size()];
+    if (!reader.thread.joinable()) return read_(index);
     std::unique_lock lock(reader.mutex);
     reader.changed.wait(lock, [&] { return reader.result.has_value(); });
     reader.changed.notify_one();

@@ -12,18 +12,11 @@
 
 namespace keelkv {
 
-// Calls `start` until it has created its thread, and returns its result.
-template <typename Start>
-auto retry_thread_start(const Start& start) {
-  constexpr Duration kRetryDelay = 10ms;
-  for (;; std::this_thread::sleep_for(kRetryDelay)) {
-    try {
-      return start();
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::resource_unavailable_try_again) throw;
-    }
-  }
-}
+// Gives each later thread a stack that suffices for the deepest script. By default, glibc derives
+// that size from RLIMIT_STACK, and takes 2 MiB if there is no limit.
+void set_thread_stack_size();
+
+inline constexpr Duration kThreadStartRetryDelay = 10ms;
 
 // Works like std::jthread(function), but fails if no thread is available.
 template <typename Function>
@@ -33,18 +26,23 @@ Result<std::jthread> try_start_thread(Function function) try {
   return make_error(ErrorCode::kUnavailable, "cannot start a thread: {}", error.what());
 }
 
-// Works like std::jthread(function), but waits while no thread is available.
+// Works like std::jthread(function), but waits while no thread is available. An event loop must not
+// call it.
 template <typename Function>
 std::jthread start_thread(const Function& function) {
-  return retry_thread_start([&] { return std::jthread(function); });
+  for (;; std::this_thread::sleep_for(kThreadStartRetryDelay)) {
+    if (Result<std::jthread> thread = try_start_thread(function)) return *std::move(thread);
+  }
 }
 
-// Works like std::async(std::launch::async, function), but waits while no thread is available.
+// Runs `function` on a new thread or, if none is available, on the thread that awaits the result.
 template <typename Function>
 auto start_async(Function function) {
-  const auto shared = std::make_shared<Function>(std::move(function));
-  return retry_thread_start(
-      [&] { return std::async(std::launch::async, [shared] { return (*shared)(); }); });
+  // After a failed start, libstdc++ would defer a function that it has already moved.
+  const auto call = [shared = std::make_shared<Function>(std::move(function))] {
+    return (*shared)();
+  };
+  return std::async(std::launch::async | std::launch::deferred, call);
 }
 
 }  // namespace keelkv

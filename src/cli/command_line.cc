@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/release.h"
+#include "base/thread_start.h"
 #include "cli/subcommands.h"
 #include "io/file_descriptor.h"
 
@@ -43,6 +44,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 
 int run_command_line(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
+  set_thread_stack_size();
   io::reserve_descriptors(kReservedDescriptorCount);
 
   CLI::App application("KeelKV: a durable in-memory database that speaks Redis Cluster", "keelkv");

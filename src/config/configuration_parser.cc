@@ -6,6 +6,7 @@
 #include <set>
 
 #include "config/configuration.h"
+#include "config/nesting_limit.h"
 #include "config/table_reader.h"
 #include "io/endpoint.h"
 
@@ -263,11 +264,10 @@ void read_root(TableReader& reader, Configuration& configuration) {
 
 Result<Configuration> parse_configuration(std::string_view text,
                                           const std::filesystem::path& path) {
-  // Each dot of a key nests a table, and toml++ recurses over those without a limit.
-  constexpr std::ptrdiff_t kMaxDotCount = 32'768;
-  if (const std::ptrdiff_t dot_count = std::ranges::count(text, '.'); dot_count > kMaxDotCount) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: the file has {} dots, and the limit is {}",
-                      path.string(), dot_count, kMaxDotCount);
+  if (const std::size_t dot_count = count_unquoted_dots(text); dot_count > kMaxUnquotedDotCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: outside strings and comments, the file has {} dots, and the limit is {}",
+                      path.string(), dot_count, kMaxUnquotedDotCount);
   }
   toml::table root;
   try {

@@ -32,7 +32,8 @@ HostAddresses HostResolver::find_addresses(const std::string& host) {
   if (is_numeric_host(host)) return {host};
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[host];
-  if (MonotonicClock::now() >= entry.refresh_time) start_lookup(host, entry);
+  // If no thread is available, the known addresses remain, and the next call tries again.
+  if (MonotonicClock::now() >= entry.refresh_time) std::ignore = start_lookup(host, entry);
   return entry.addresses;
 }
 
@@ -40,10 +41,13 @@ void HostResolver::resolve_host(const std::string& host, Callback callback) {
   if (const HostAddresses addresses = find_addresses(host); !addresses.empty()) {
     return callback(addresses);
   }
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   Entry& entry = entries_[host];
-  entry.callbacks.push_back(std::move(callback));
-  start_lookup(host, entry);
+  const Status status = start_lookup(host, entry);
+  if (status) return entry.callbacks.push_back(std::move(callback));
+  lock.unlock();
+  callback(make_error(ErrorCode::kUnavailable, "cannot resolve host {:?}: {}", host,
+                      status.error().message));
 }
 
 Result<HostAddresses> HostResolver::wait_for_addresses(const std::string& host) {
@@ -59,18 +63,22 @@ void HostResolver::prefer_address(const std::string& host, const std::string& ad
   move_to_front(entries_[host].addresses, address);
 }
 
-void HostResolver::start_lookup(const std::string& host, Entry& entry) {
-  if (std::exchange(entry.is_lookup_running, true)) return;
+Status HostResolver::start_lookup(const std::string& host, Entry& entry) {
+  if (entry.is_lookup_running) return {};
   // The thread may start before the process has blocked the signals that it handles.
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  start_thread([this, host, &entry] {
+  Result<std::jthread> thread = try_start_thread([this, host, &entry] {
     configure_new_thread("resolver", ThreadPriority::kNormal);
     run_lookup(host, entry);
-  }).detach();
+  });
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  if (!thread) return std::unexpected(thread.error());
+  thread->detach();
+  entry.is_lookup_running = true;
+  return {};
 }
 
 void HostResolver::run_lookup(const std::string& host, Entry& entry) {

@@ -28,6 +28,7 @@ class HostResolver {
   HostAddresses find_addresses(const std::string& host);
 
   // Calls `callback` with the known addresses, or else on another thread once a lookup has ended.
+  // If no thread is available, it calls `callback` with an error.
   void resolve_host(const std::string& host, Callback callback);
   Result<HostAddresses> wait_for_addresses(const std::string& host);
 
@@ -43,8 +44,8 @@ class HostResolver {
     std::vector<Callback> callbacks;
   };
 
-  // Precondition: `mutex_` is locked.
-  void start_lookup(const std::string& host, Entry& entry);
+  // Fails if no thread is available. Precondition: `mutex_` is locked.
+  Status start_lookup(const std::string& host, Entry& entry);
   void run_lookup(const std::string& host, Entry& entry);
 
   std::mutex mutex_;

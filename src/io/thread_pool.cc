@@ -52,12 +52,10 @@ void configure_new_thread(std::string_view name, ThreadPriority priority) {
     lower_thread_priority(ThreadConfiner::kDeferrableNiceValue);
 }
 
-ThreadPool::ThreadPool(const std::string& name, std::size_t thread_count, ThreadPriority priority) {
+ThreadPool::ThreadPool(std::string name, std::size_t thread_count, ThreadPriority priority)
+    : name_(std::move(name)), priority_(priority) {
   for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(start_thread([this, name, priority] {
-      configure_new_thread(name, priority);
-      run_tasks();
-    }));
+    threads_.push_back(start_thread([this] { run_tasks(); }));
   }
 }
 
@@ -77,7 +75,15 @@ void ThreadPool::submit(Task task) {
   task_available_.notify_one();
 }
 
+bool ThreadPool::try_add_thread() {
+  Result<std::jthread> thread = try_start_thread([this] { run_tasks(); });
+  if (!thread) return false;
+  threads_.push_back(*std::move(thread));
+  return true;
+}
+
 void ThreadPool::run_tasks() {
+  configure_new_thread(name_, priority_);
   while (true) {
     std::unique_lock lock(mutex_);
     task_available_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });

@@ -28,16 +28,23 @@ void configure_new_thread(std::string_view name, ThreadPriority priority);
 // the queue. The destructor runs the queued tasks first.
 class ThreadPool {
  public:
-  ThreadPool(const std::string& name, std::size_t thread_count,
+  ThreadPool(std::string name, std::size_t thread_count,
              ThreadPriority priority = ThreadPriority::kNormal);
   ~ThreadPool();
 
   // Thread-safe.
   void submit(Task task);
 
+  // An event loop, which must not wait for a thread, creates a pool without threads and calls this.
+  // Returns false if no thread is available.
+  bool try_add_thread();
+  std::size_t get_thread_count() const { return threads_.size(); }
+
  private:
   void run_tasks();
 
+  const std::string name_;
+  const ThreadPriority priority_;
   std::mutex mutex_;
   std::condition_variable task_available_;
   std::deque<Task> tasks_;

@@ -1,5 +1,7 @@
 #include "server/worker_offload_thread.h"
 
+#include "base/thread_start.h"
+
 namespace keelkv::server {
 
 struct WorkerOffloadThread::Channel {
@@ -40,22 +42,30 @@ struct WorkerOffloadThread::Channel {
 };
 
 WorkerOffloadThread::WorkerOffloadThread(io::EventLoop& loop)
-    : mailbox_(loop.get_mailbox()), channel_(std::make_shared<Channel>()) {}
+    : mailbox_(loop.get_mailbox()),
+      channel_(std::make_shared<Channel>()),
+      start_timer_(loop, [this] { ensure_thread_runs(); }) {}
 
 WorkerOffloadThread::~WorkerOffloadThread() = default;
 
 void WorkerOffloadThread::start_task(std::move_only_function<void()> task) {
-  if (!thread_) thread_.emplace("offload", 1);
+  ensure_thread_runs();
   {
     const std::lock_guard lock(channel_->mutex);
     ++channel_->task_count;
   }
-  thread_->submit([this, task = std::move(task)]() mutable {
+  thread_.submit([this, task = std::move(task)]() mutable {
     std::exchange(task, nullptr)();
     const std::lock_guard lock(channel_->mutex);
     --channel_->task_count;
     channel_->state_changed.notify_all();
   });
+}
+
+bool WorkerOffloadThread::ensure_thread_runs() {
+  if (thread_.get_thread_count() > 0 || thread_.try_add_thread()) return true;
+  start_timer_.start_after(kThreadStartRetryDelay);
+  return false;
 }
 
 void WorkerOffloadThread::call_on_worker(absl::FunctionRef<void()> action) {
@@ -90,6 +100,9 @@ void WorkerOffloadThread::post_action(absl::FunctionRef<void()> action, bool pau
 }
 
 void WorkerOffloadThread::finish_tasks() {
+  while (start_timer_.is_running() && !ensure_thread_runs()) {
+    std::this_thread::sleep_for(kThreadStartRetryDelay);
+  }
   std::unique_lock lock(channel_->mutex);
   while (channel_->task_count > 0) {
     channel_->state_changed.wait(

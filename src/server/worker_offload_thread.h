@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "io/thread_pool.h"
 #include "server/executor/offload_thread.h"
@@ -22,6 +21,8 @@ class WorkerOffloadThread final : public OffloadThread {
  private:
   struct Channel;
 
+  // Returns false, and tries again later, if no thread is available.
+  bool ensure_thread_runs();
   void post_action(absl::FunctionRef<void()> action, bool pauses_worker);
 
   std::shared_ptr<io::Mailbox> mailbox_;
@@ -29,7 +30,8 @@ class WorkerOffloadThread final : public OffloadThread {
   // Only the tasks use these two.
   MonotonicTime last_call_time_;
   int frequent_call_count_ = 0;
-  std::optional<io::ThreadPool> thread_;
+  io::Timer start_timer_;
+  io::ThreadPool thread_{"offload", 0};
 };
 
 }  // namespace keelkv::server
