@@ -13,7 +13,7 @@ Refusing the later `HINCRBY` instead would miss `HSETNX`, and would reload a lag
 **Cost.** The stream has no time of the `COPY`, so a lagging import also reloads for a field that expired only afterwards, and for sources that are not affected.
 An application that constantly copies hashes with short field lifetimes must pause that to be migrated.
 
-**What remains.** A source whose clock is more than 1 s ahead is not covered. If every field had expired, Valkey keeps an empty hash, and cannot write any snapshot until that key is deleted.
+**What remains.** [source-clock-offset.md](source-clock-offset.md) supersedes the use of KeelKV's clock. If every field had expired, Valkey keeps an empty hash, and cannot write any snapshot until that key is deleted.
 The import then exits with an error and can be run again.
 
 **Test.** `migration/copied_expired_field_loses_write`.

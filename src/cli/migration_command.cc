@@ -126,6 +126,8 @@ void add_migration_command(CLI::App& application) {
                    "Only check that a cutover is possible, and estimate its pause");
   cutover.add_flag("--skip-unreachable-replicas", arguments->cutover.may_skip_replicas,
                    "Continue although a running replica of the source cannot be paused");
+  cutover.add_flag("--allow-clock-difference", arguments->cutover.allows_clock_difference,
+                   "Continue although the clocks of the source and KeelKV differ by over 1 s");
   set_action(cutover, [arguments] { return migration::explain_denial(run_cutover(*arguments)); });
 
   CLI::App& verify =

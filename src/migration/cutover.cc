@@ -5,6 +5,7 @@
 #include "base/injection.h"
 #include "migration/cluster_nodes.h"
 #include "migration/operations.h"
+#include "migration/source_clock.h"
 #include "migration/source_fence.h"
 #include "migration/source_writes.h"
 
@@ -36,6 +37,8 @@ class Cutover {
     KEELKV_RETURN_IF_ERROR(find_source_nodes());
     // An earlier cutover may have been interrupted after its commit.
     const bool is_committed = control.phase == Phase::kFinishing;
+    if (!is_committed && !options_.allows_clock_difference)
+      KEELKV_RETURN_IF_ERROR(check_clock_difference(source_, shards_, target_));
     KEELKV_RETURN_IF_ERROR(is_committed ? check_final_copy() : wait_for_short_lag());
     KEELKV_RETURN_IF_ERROR(fence_.open_connections(MonotonicClock::now() + options_.timeout));
 

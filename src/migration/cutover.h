@@ -14,6 +14,7 @@ struct CutoverOptions {
   // The cutover checks everything and estimates the pause, but changes nothing.
   bool is_dry_run = false;
   bool may_skip_replicas = false;
+  bool allows_clock_difference = false;  // See check_clock_difference().
 };
 
 struct CutoverResult {

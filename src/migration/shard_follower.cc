@@ -6,6 +6,7 @@
 #include "migration/slot_move_monitor.h"
 #include "migration/slot_writer.h"
 #include "migration/snapshot_loader.h"
+#include "migration/source_clock.h"
 #include "migration/stream_reader.h"
 #include "migration/translator.h"
 #include "transfer/parallel_reader.h"
@@ -54,7 +55,7 @@ struct Batch {
 };
 
 // Advances the offset and the selected database of `checkpoint`.
-Result<Batch> read_batch(StreamReader& reader, const Options& options, Origin& checkpoint) {
+Result<Batch> read_batch(StreamReader& reader, const Options& options, SourceClock& clock, Origin& checkpoint) {
   Batch batch;
   Result<Translation>& translation = batch.last_translation;
   for (std::vector<SlotWriter::Write> transaction;;) {
@@ -73,6 +74,10 @@ Result<Batch> read_batch(StreamReader& reader, const Options& options, Origin& c
     batch.changes_libraries |= translation->changes_libraries;
     batch.write_count += translation->requests.empty() ? 0 : 1;
     for (client::Request& request : translation->requests) {
+      if (commands::is_keyword(request.command.front(), "copy")) {
+        const UnixMilliseconds time = clock.find_latest_execution_time(checkpoint.offset);
+        request.command.insert(request.command.end(), {"SOURCETIME", std::to_string(time)});
+      }
       transaction.push_back({std::move(request), checkpoint.offset, translation->has_large_result});
     }
     if (reader.is_in_transaction() || transaction.empty()) continue;
@@ -156,6 +161,7 @@ Result<Control> ShardFollower::allocate_epoch() {
 Status ShardFollower::run_session() {
   ReplicationLink link(options_, shard_.primary, stop_source_.get_token());
   KEELKV_ASSIGN_OR_RETURN(const ReplicationInfo info, link.connect());
+  SourceClock clock(source_, shard_, info);
   KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
   KEELKV_ASSIGN_OR_RETURN(const Control control, allocate_epoch());
   SlotWriter writer(target_, control, stop_source_.get_token());
@@ -193,7 +199,7 @@ Status ShardFollower::run_session() {
   unfinished_snapshot_count_ = 0;
   ++counters_.library_change_count;
 
-  Status status = apply_stream(link, writer, std::move(origin), monitor.get());
+  Status status = apply_stream(link, writer, std::move(origin), clock, monitor.get());
   if (!status && status.error().message.contains(": AMBIGUOUS ")) {
     print_event("reloading: " + status.error().message);
     status = {};
@@ -268,7 +274,7 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
 // The source deletes each key that it moves to another shard, whose follower cannot write it. Such
 // a slot is incomplete until its next snapshot.
 Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint,
-                                   SlotMoveMonitor* monitor) {
+                                   SourceClock& clock, SlotMoveMonitor* monitor) {
   StreamReader reader;
   SlotSet incomplete_slots;
   MonotonicTime next_check_time = MonotonicTime::min();
@@ -294,7 +300,7 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     KEELKV_RETURN_IF_ERROR(
         link.read_stream(reader.get_buffer(), /*should_wait=*/!has_queued_checkpoint));
     const std::int64_t batch_offset = checkpoint.offset;
-    KEELKV_ASSIGN_OR_RETURN(Batch batch, read_batch(reader, options_, checkpoint));
+    KEELKV_ASSIGN_OR_RETURN(Batch batch, read_batch(reader, options_, clock, checkpoint));
     Result<Translation>& translation = batch.last_translation;
     if (batch.changes_libraries) ++counters_.library_change_count;
     const bool is_check_due = next_check_time == MonotonicTime::min() ||

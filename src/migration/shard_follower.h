@@ -13,6 +13,7 @@ namespace keelkv::migration {
 class ReplicationLink;
 class SlotMoveMonitor;
 class SlotWriter;
+class SourceClock;
 
 // These are totals of all followers.
 struct Counters {
@@ -47,7 +48,7 @@ class ShardFollower {
                       std::span<const SlotProgress> slots, Origin origin);
   // `monitor` is null for a standalone source.
   Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint,
-                      SlotMoveMonitor* monitor);
+                      SourceClock& clock, SlotMoveMonitor* monitor);
   Status wait_for_observation(ReplicationLink& link, SlotWriter& writer, SlotMoveMonitor& monitor,
                               std::int64_t offset);
   bool is_source_shutting_down();

@@ -88,7 +88,8 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info,
       .branch_offset = resp::parse_int64(find_info_field(info, "second_repl_offset")).value_or(0),
       .run_id = std::string(find_info_field(info, "run_id")),
       .was_replica = resp::parse_int64(find_info_field(info, "total_net_repl_input_bytes")) > 0,
-      .is_cluster = find_info_field(info, "cluster_enabled") == "1"};
+      .is_cluster = find_info_field(info, "cluster_enabled") == "1",
+      .time = resp::parse_int64(find_info_field(info, "server_time_usec")).value_or(0) / 1000};
 }
 
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,

@@ -28,6 +28,7 @@ struct ReplicationInfo {
   // The process has been a replica, so a failover has made it a primary, and not a restart.
   bool was_replica = false;
   bool is_cluster = false;
+  UnixMilliseconds time = 0;  // This is the primary's wall clock.
 };
 
 // Returns whether the primary with `info` has the history `replication_id` up to `offset`.
