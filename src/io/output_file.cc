@@ -9,13 +9,27 @@
 namespace keelkv::io {
 namespace {
 
-// Sets errno on failure. NFS lacks RENAME_NOREPLACE, and FAT lacks links.
+FileDescriptor create_file(const std::filesystem::path& path) {
+  return FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+}
+
+// Sets errno on failure. NFS and many FUSE file systems lack RENAME_NOREPLACE, and the latter also
+// lack links, so an empty file reserves the name there.
 bool rename_without_replacing(const std::filesystem::path& source,
                               const std::filesystem::path& destination) {
   if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
     return true;
-  return (errno == EINVAL || errno == ENOSYS) && link(source.c_str(), destination.c_str()) == 0 &&
-         unlink(source.c_str()) == 0;
+  if (errno == EEXIST) return false;
+  if (link(source.c_str(), destination.c_str()) == 0) {
+    unlink(source.c_str());
+    return true;
+  }
+  if (!create_file(destination).is_valid()) return false;
+  if (rename(source.c_str(), destination.c_str()) == 0) return true;
+  const int rename_error = errno;
+  unlink(destination.c_str());
+  errno = rename_error;
+  return false;
 }
 
 }  // namespace
@@ -29,8 +43,7 @@ Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {
     return make_error(ErrorCode::kAlreadyExists, "{} exists already", path.string());
   }
   OutputFile output(path);
-  output.file_ = FileDescriptor(
-      open(output.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  output.file_ = create_file(output.temporary_path_);
   if (!output.file_.is_valid()) return make_system_error(errno, "create " + path.string());
   return output;
 }
@@ -60,13 +73,17 @@ Status OutputFile::write_at(std::uint64_t offset, std::string_view bytes) {
 }
 
 Status OutputFile::publish() {
-  const FileDescriptor directory(
-      open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (fsync(file_.get()) != 0 || !rename_without_replacing(temporary_path_, path_) ||
-      fsync(directory.get()) != 0) {
+  // A network file system may upload the file, and report an error, only when a descriptor closes.
+  if (fsync(file_.get()) != 0 || close(dup(file_.get())) != 0 ||
+      !rename_without_replacing(temporary_path_, path_)) {
     return make_system_error(errno, "save " + path_.string());
   }
-  return {};
+  file_.reset();
+  const FileDescriptor directory(
+      open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  // EINVAL means that the file system cannot sync a directory.
+  if (directory.is_valid() && (fsync(directory.get()) == 0 || errno == EINVAL)) return {};
+  return make_system_error(errno, "sync the directory of the complete file " + path_.string());
 }
 
 }  // namespace keelkv::io

@@ -55,7 +55,8 @@ struct Batch {
 };
 
 // Advances the offset and the selected database of `checkpoint`.
-Result<Batch> read_batch(StreamReader& reader, const Options& options, SourceClock& clock, Origin& checkpoint) {
+Result<Batch> read_batch(StreamReader& reader, const Options& options, SourceClock& clock,
+                         Origin& checkpoint) {
   Batch batch;
   Result<Translation>& translation = batch.last_translation;
   for (std::vector<SlotWriter::Write> transaction;;) {

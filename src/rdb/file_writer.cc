@@ -4,6 +4,7 @@
 
 #include "base/types.h"
 #include "rdb/mapped_file.h"
+#include "rdb/stream_codec.h"
 
 namespace keelkv::rdb {
 namespace {
@@ -69,13 +70,18 @@ Status FileWriter::add_key(std::string_view name, std::string_view payload,
                            std::optional<UnixMilliseconds> deadline) try {
   KEELKV_ASSIGN_OR_RETURN(PayloadContents contents, open_payload(payload));
   std::string converted;
-  if (contents.data.empty() ||
+  const bool needs_conversion =
+      contents.data.empty() ||
       (contents.version > kCommonVersion &&
-       (dialect_ == Dialect::kRedis || contents.version != kValkeyVersion))) {
-    KEELKV_ASSIGN_OR_RETURN(const Value value, restore_value(contents, SIZE_MAX));
-    Encoder encoder(converted);
-    contents.version = write_value(encoder, make_view(value), dialect_);
-    contents.data = converted;
+       (dialect_ == Dialect::kRedis || contents.version != kValkeyVersion));
+  if (needs_conversion || static_cast<Type>(contents.data.front()) == Type::kStream3) {
+    KEELKV_ASSIGN_OR_RETURN(Value value, restore_value(contents, SIZE_MAX));
+    auto* const stream = std::get_if<StreamRecords>(&value);
+    if ((stream != nullptr && clamp_stream_counters(stream->records)) || needs_conversion) {
+      Encoder encoder(converted);
+      contents.version = write_value(encoder, make_view(value), dialect_);
+      contents.data = converted;
+    }
   }
   version_ = std::max(version_, contents.version);
   begin_key(name, static_cast<Type>(contents.data.front()), deadline);

@@ -305,6 +305,22 @@ StreamRecords read_stream(Decoder& decoder, Type type) {
   return {std::move(records), producer_deadline};
 }
 
+bool clamp_stream_counters(store::SortedSet& records) {
+  store::StreamBuilder stream(records);
+  store::StreamMetadata metadata = stream.get_metadata();
+  const std::uint64_t added_count =
+      std::clamp<std::uint64_t>(metadata.added_count, stream.count_entries(), INT64_MAX);
+  bool has_changed = std::exchange(metadata.added_count, added_count) != added_count;
+  if (has_changed) stream.put_metadata(metadata);
+  for (store::StreamGroup& group : stream.list_groups()) {
+    if (static_cast<std::uint64_t>(group.read_count.value_or(0)) <= added_count) continue;
+    group.read_count = added_count;
+    stream.put_group(group);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
 bool write_stream(Encoder& encoder, const store::StreamReader& stream) {
   const bool has_ambiguous_size = write_entries_and_metadata(encoder, stream);
   write_groups(encoder, stream, /*includes_pending=*/true);

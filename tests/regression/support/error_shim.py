@@ -71,6 +71,18 @@ int epoll_ctl(int epoll, int operation, int descriptor, struct epoll_event* even
   return CALL_NEXT(epoll_ctl, epoll, operation, descriptor, event);
 }
 
+/* An `rclone mount` has neither RENAME_NOREPLACE nor hard links. */
+int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,
+    unsigned flags) {
+  if (flags != 0 && getenv("IS_FUSE_MOUNT")) return errno = EINVAL, -1;
+  return CALL_NEXT(renameat2, old_directory, old_path, new_directory, new_path, flags);
+}
+
+int link(const char* old_path, const char* new_path) {
+  if (getenv("IS_FUSE_MOUNT")) return errno = EPERM, -1;
+  return CALL_NEXT(link, old_path, new_path);
+}
+
 int getaddrinfo(const char* host, const char* service, const struct addrinfo* hints,
     struct addrinfo** result) {
   while (is_fault_active("SLOW_LOOKUP_FLAG_PATH")) usleep(50000);

@@ -243,6 +243,30 @@ TEST(RdbFileTest, WrittenFileHasTheVersionOfItsDialect) {
   }
 }
 
+TEST(RdbFileTest, WrittenStreamHasCountersThatRedisAccepts) {
+  const auto dump_stream = [](std::uint64_t added_count, std::optional<std::int64_t> read_count) {
+    store::SortedSet records;
+    store::StreamBuilder stream(records);
+    stream.append_entry({1, 0}, std::array<std::string_view, 2>{"name", "value"});
+    stream.put_metadata({.last_id = {1, 0}, .added_count = added_count});
+    stream.put_group({"group", {1, 0}, read_count});
+    return dump_value(store::StreamReader(records));
+  };
+  for (const auto& [payload, expected] :
+       {std::pair(dump_stream(3, 5), dump_stream(3, 3)),
+        std::pair(dump_stream(0, 5), dump_stream(1, 1)),
+        std::pair(dump_stream(UINT64_MAX, 5), dump_stream(INT64_MAX, 5)),
+        std::pair(dump_stream(3, std::nullopt), dump_stream(3, std::nullopt))}) {
+    const std::filesystem::path path = testing::TempDir() + generate_random_hex(16);
+    const std::unique_ptr<FileWriter> writer = FileWriter::create(path, Dialect::kRedis).value();
+    ASSERT_TRUE(writer->add_key("stream", payload, std::nullopt));
+    ASSERT_TRUE(writer->finish());
+    const MappedFile file = MappedFile::open(path).value();
+    std::filesystem::remove(path);
+    EXPECT_TRUE(file.get_contents().contains(open_payload(expected)->data.substr(1)));
+  }
+}
+
 struct NameCollector final : EncodedFileVisitor {
   Status visit_key(EncodedKey key) override {
     names += fmt::format("{}{}", key.database, key.name);
