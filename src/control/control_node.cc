@@ -237,8 +237,7 @@ void ControlNode::handle_command(CopyCommand command) {
 void ControlNode::handle_broadcast(Broadcast message) {
   if (!peers_.accept_broadcast(message)) return;
   const MonotonicTime accept_time = service_.get_last_accept_time();
-  if (held_broadcasts_.empty() &&
-      (confirmed_time_ >= accept_time || system_log_.get_map().users.empty())) {
+  if (held_broadcasts_.empty() && confirmed_time_ >= accept_time) {
     return host_.deliver_broadcast(std::move(message.payload));
   }
   constexpr std::size_t kMaxHeldBytes = 16 * kMiB;

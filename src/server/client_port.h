@@ -80,6 +80,8 @@ class ClientPort final : public PortExecutor {
   // Without the lease on the users, it drops the message, and the subscribers are closed soon.
   void deliver_message(const Message& message);
   void close_subscribers() const;
+  // Delivers the held keyspace events if the users have been confirmed since their stream began.
+  void release_held_events();
 
   // --- Statistics ---
 
@@ -116,6 +118,7 @@ class ClientPort final : public PortExecutor {
   void run_periodic_work(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
   void free_idle_buffers(MonotonicTime now);
+  void deliver_forwarded_event(Message event);
   void unsubscribe_from_moved_channels();
   void end_redirected_subscriptions();
 
@@ -126,6 +129,11 @@ class ClientPort final : public PortExecutor {
   bool has_had_copy_ = false;
   bool has_dropped_message_ = false;
   bool had_user_lease_ = false;  // This is as of the last periodic work.
+  // The gateway's stream that sent the last keyspace event, and the time of its first one.
+  std::uint64_t event_stream_number_ = 0;
+  MonotonicTime first_event_time_;
+  std::vector<Message> held_events_;
+  std::size_t held_event_bytes_ = 0;
   PortListeners listeners_;
   std::array<std::uint16_t, control::kViewCount> view_ports_{};  // A closed port has the number 0.
   ViewUsage view_usage_;

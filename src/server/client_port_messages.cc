@@ -58,11 +58,38 @@ void ClientPort::unsubscribe_from_moved_channels() {
   }
 }
 
+// A primary closes its streams to a suspended node. An event from after a revocation that this node
+// has missed therefore arrives on a new stream, and waits until the users are confirmed.
+void ClientPort::deliver_forwarded_event(Message event) {
+  constexpr std::size_t kMaxHeldEventBytes = 4 * kMiB;
+  const std::uint64_t stream_number = get_gateway().get_open_count();
+  if (std::exchange(event_stream_number_, stream_number) != stream_number) {
+    first_event_time_ = read_clock();
+    get_node().control_plane->confirm_topology({}, [](bool) {});
+  }
+  if (get_context().users.get_confirmed_time() >= first_event_time_) return deliver_message(event);
+  if (get_subscriptions().is_empty()) return;
+  if (held_event_bytes_ >= kMaxHeldEventBytes) {
+    has_dropped_message_ = true;
+    return;
+  }
+  held_event_bytes_ += sizeof(Message) + event.channel.size() + event.payload.size();
+  held_events_.push_back(std::move(event));
+}
+
+void ClientPort::release_held_events() {
+  if (get_context().users.get_confirmed_time() < first_event_time_) return;
+  held_event_bytes_ = 0;
+  for (const Message& event : std::exchange(held_events_, {})) deliver_message(event);
+}
+
 void ClientPort::send_messages(std::vector<Message> messages) {
   for (Message& message : messages) {
-    if (message.scope == MessageScope::kPort) get_primary_streams().send_event(message);
-    if (message.scope == MessageScope::kPort || message.scope == MessageScope::kSitePorts) {
+    if (message.scope == MessageScope::kPort) {
+      get_primary_streams().send_event(message);
       deliver_message(message);
+    } else if (message.scope == MessageScope::kSitePorts) {
+      deliver_forwarded_event(std::move(message));
     } else {
       worker_.broadcast_message(std::move(message));
     }

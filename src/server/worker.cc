@@ -83,7 +83,10 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   }
 }
 
-void Worker::record_confirmation(MonotonicTime time) { user_directory_.record_confirmation(time); }
+void Worker::record_confirmation(MonotonicTime time) {
+  user_directory_.record_confirmation(time);
+  for (const auto& [port_index, port] : ports_) port->release_held_events();
+}
 
 // The worker exists while its loop runs tasks.
 std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16_t port_index,

@@ -207,7 +207,9 @@ def write_expiring_data(cluster, lifetime_ms):
 
 
 @pytest.mark.parametrize("fault", ["none", "behind", "ahead", "suspended"])
-def test_isolated_replica_gives_no_answer_about_a_passed_deadline(cluster, fault):
+@pytest.mark.parametrize("read_mode", ["confirmed", "lease"])
+def test_isolated_replica_gives_no_answer_about_a_passed_deadline(start_cluster, read_mode, fault):
+    cluster = start_cluster(has_clock_shim=True, settings={"log.read_mode": read_mode})
     write_expiring_data(cluster, 1000 * HOUR_S)
     node = cluster.get_shard()["replicas"][0]["node"]
     with cluster.connect_to_replica() as replica:
@@ -221,6 +223,12 @@ def test_isolated_replica_gives_no_answer_about_a_passed_deadline(cluster, fault
         if fault == "suspended":
             cluster.get_clocks(node).wall.stop()
             cluster.get_clocks(node).elapsed.stop()
+        elif read_mode == "confirmed":
+            # The step looks like a suspension, so the node does not trust its users either.
+            for key in ("{a}session", "{a}profile"):
+                with pytest.raises(ReplyError, match="^(MOVED|CLUSTERDOWN)"):
+                    replica.execute("GET", key)
+            return
         for *queued_commands, last_command in EXPIRED_READS:
             for command in queued_commands:
                 replica.execute(*command)

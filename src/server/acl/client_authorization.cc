@@ -30,6 +30,11 @@ bool is_hello_without_credentials(const CommandSpec& spec, commands::Arguments a
 
 }  // namespace
 
+bool lists_shards(const CommandSpec& spec) {
+  return spec.name == "cluster|slots" || spec.name == "cluster|shards" ||
+         spec.name == "cluster|nodes";
+}
+
 void ClientAuthorization::reset(MonotonicTime now) {
   const User* const user = directory_.find_user(kDefaultUserName);
   set_user(user->is_enabled() && user->accepts_any_password() ? user : nullptr);
@@ -88,7 +93,7 @@ ClientAuthorization::Decision ClientAuthorization::decide_request(
   if (directory_.has_lease(now) || reach_injection_point("bug_skip_user_lease")) {
     return Decision::kProceed;
   }
-  const bool needs_lease = transaction_flags || accesses_data(spec);
+  const bool needs_lease = transaction_flags || accesses_data(spec) || lists_shards(spec);
   if (now < next_renewal_time_) return needs_lease ? Decision::kRefuse : Decision::kProceed;
   confirmation_timeout_ = needs_lease ? kAccessTimeout : kDiagnosisTimeout;
   return Decision::kConfirm;

@@ -17,6 +17,10 @@ inline constexpr std::uint32_t kNeedsConfirmation = 1U << 29;
 // If that fails, the command runs with the last known users, because it repairs such a failure.
 inline constexpr std::uint32_t kAllowUnconfirmed = 1U << 30;
 
+// Returns whether the reply tells a client which shards exist. Such a command needs the lease, so
+// that it lists every shard that has taken slots.
+bool lists_shards(const commands::CommandSpec& spec);
+
 class ClientAuthorization {
  public:
   enum class Decision : std::uint8_t {

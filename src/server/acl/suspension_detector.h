@@ -43,13 +43,8 @@ class SuspensionDetector {
            std::max(sample_request_time_, resume_time_) >= now - log::ShardClock::kMaxSampleAge;
   }
 
-  // A lease that began before the result may have ended.
-  MonotonicTime get_detection_time(MonotonicTime now) const {
-    return now < detection_time_ + kVerificationTimeout ? detection_time_ : MonotonicTime::min();
-  }
-
-  // Like get_detection_time(), but it never relies on the local clock: without a later sample, it
-  // assumes a suspension just before `arrival_time`.
+  // A lease that began before the result may have ended. Without a sample from after
+  // `arrival_time`, it assumes a suspension just before that time.
   MonotonicTime get_min_lease_time(MonotonicTime arrival_time) const {
     return sample_request_time_ > arrival_time ? detection_time_
                                                : std::max(detection_time_, arrival_time);

@@ -151,7 +151,8 @@ bool ClientExecutor::require_valid_lease(const CommandSpec& spec, std::optional<
       (queue ? needs_keyspace(*queue) : spec.handler != nullptr) &&
       (is_read_only() || !(queue ? queue->slot.has_value() : spec.has_keys()));
   if ((flags & kNeedsConfirmation) != 0 ||
-      (!is_replica_read && (flags & (commands::kPublishes | commands::kAdmin)) == 0)) {
+      (!is_replica_read && (flags & (commands::kPublishes | commands::kAdmin)) == 0 &&
+       !lists_shards(spec))) {
     return true;
   }
   // The scheduler refreshes no time for a session that only forwards.
@@ -159,13 +160,11 @@ bool ClientExecutor::require_valid_lease(const CommandSpec& spec, std::optional<
   const std::optional<MonotonicTime> min_time = await_min_lease_time();
   if (!min_time) return false;
   if (port.get_context().users.get_confirmed_time() >= *min_time) return true;
-  MonotonicTime deadline = *min_time + SuspensionDetector::kVerificationTimeout;
-  if (!port.get_topology().users.empty()) {
-    shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
-    time_wait.record_arrival_time(read_clock());
-    deadline = *time_wait.find_arrival_time() + SuspensionDetector::kVerificationTimeout;
-    if (read_clock() >= deadline) return reject_request(&spec, describe_unconfirmed_users(slot));
-  }
+  shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
+  time_wait.record_arrival_time(read_clock());
+  const MonotonicTime deadline =
+      *time_wait.find_arrival_time() + SuspensionDetector::kVerificationTimeout;
+  if (read_clock() >= deadline) return reject_request(&spec, describe_unconfirmed_users(slot));
   state_.enter_state(kAuthorizing);
   port.confirm_users(get_id(), deadline - read_clock());
   return false;

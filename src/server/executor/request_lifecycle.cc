@@ -42,25 +42,17 @@ bool RequestLifecycle::check_wait_limit() {
 std::optional<MonotonicTime> RequestLifecycle::await_min_lease_time() {
   if (!get_port_executor().get_context().detects_suspensions) return MonotonicTime::min();
   shard::ReplyGate& gate = get_output().get_gate();
-  // Only a cluster without stored users trusts the local clock if no node answers.
-  const bool has_stored_users = !get_port_executor().get_topology().users.empty();
   // A port without a copy has no samples, so it assumes a suspension before each arrival.
   if (get_port_executor().find_shard() == nullptr) {
     gate.get_time_wait().record_arrival_time(read_clock());
-    const MonotonicTime time = *gate.get_time_wait().find_arrival_time();
-    return has_stored_users || read_clock() < time + SuspensionDetector::kVerificationTimeout
-               ? time
-               : MonotonicTime::min();
+    return gate.get_time_wait().find_arrival_time();
   }
   // With a stopped clock, no sample is later than the arrival, and no timeout would end the wait.
   if (get_shard().is_local_clock_stopped()) return MonotonicTime::min();
   const SuspensionDetector& detector = get_port_executor().update_suspension_detector();
   const MonotonicTime now = get_shard().get_refresh_time();
   const MonotonicTime arrival_time = gate.get_time_wait().find_arrival_time().value_or(now);
-  if (!detector.needs_sample(arrival_time, now)) {
-    return has_stored_users ? detector.get_min_lease_time(arrival_time)
-                            : detector.get_detection_time(now);
-  }
+  if (!detector.needs_sample(arrival_time, now)) return detector.get_min_lease_time(arrival_time);
   get_shard().wait_for_clock_sample(gate);
   state_.enter_state(kWaiting);
   return std::nullopt;

@@ -11,8 +11,6 @@ import signal
 from regression.support.cluster_helpers import Clocks, SmallCluster, call_checked, get_site
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main, wait_until
 
-KNOWN_ISSUE = "without stored users, a node that reaches no log node trusts its own clock"
-
 
 def main():
     with Clocks() as clocks, SmallCluster(1, "log.lease_duration=1s") as cluster:
