@@ -134,6 +134,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 
 ## Instruments and measurements
 
+- [where-the-time-goes.md](where-the-time-goes.md): At the peak with scattered clients, the workers never wait, and requests queue for their iterations.
 - [load-generator.md](load-generator.md): Values are a function of a seed, a player and a version, so every answer is checked without storing it.
 - [delay-relay.md](delay-relay.md): A user-space relay delays the traffic between local sites, and polls for the last 50 µs.
 - [baseline.md](baseline.md): Commit d197716 is the baseline for later gains.

@@ -1,0 +1,62 @@
+# Where the time goes at the peak
+
+## Problem
+
+The manual's headline was a write p99 of 4.9 ms, for clients that are partitioned by slot and reach every primary without delay. A game's servers are in all three sites,
+and each uses keys of all slots. Before any speed work, this entry measures that load beside the least that the machine could need.
+
+## Method
+
+Release 0.4.0 (94a390d5) with default settings, on an idle 32-vCPU EPYC guest: 64 shards in three copies, three data nodes with four workers each, three log nodes on one disk,
+1 ms between sites. The two loads alternated, three runs of 60 s each, and no answer was wrong or missing.
+
+```sh
+python3 bench/variants.py --stages --seconds 60 scattered:peak-site,bench.players=200000,bench.scatter_slots= \
+    many:density-site,shards=64,bench.connections=10752,bench.players=200000,bench.scatter_slots=
+```
+
+The shard count and the rate are the game's. **The data is not:** 200,000 players instead of 40 million, because 2 TB in three copies need [192 machines](real-size.md).
+So cache misses, snapshots and compression cost less here than at the real size.
+
+The load is continuous and has no phases, so the table gives requests' quantiles and the spread over the workers.
+
+## The table
+
+Each cell has the three runs in order.
+
+| | Peak: 1.8 M/s, pipelined | 168 k/s, unpipelined |
+|---|---|---|
+| Steal (cores) | 1.0, 0.5, 0 | 0.1, 0.5, 0 |
+| **The limit:** one round trip and one synced 4 KiB write, measured before each run; p50 and p99 (ms) | 2.42-2.49; 2.59-2.62 | 2.39-2.46; 2.56-2.62 |
+| **Write p50** (ms) | 14.2, 12.1, 10.1 | 3.0, 3.2, 3.0 |
+| **Write p99** (ms) | 35.7, 27.3, 25.4 | 4.6, 6.6, 4.3 |
+| Write p99.9; maximum (ms) | 49, 36, 33; 137, 132, 70 | 6.4, 9.7, 6.4; 20, 38, 20 |
+| Write p99 over the limit's, without steal | **9.8 times** | **1.7 times** |
+| The generator's own lag, p99 (ms) | 1.6, 1.4, 1.5 | 0.07, 0.23, 0.06 |
+| A request waits in its socket, p50; p99 (ms) | 1.3, 1.1, 0.9; 4.7, 4.6, 4.5 | 0.05; 0.4, 0.7, 0.4 |
+| It waits for its turn, p50; p99 (ms) | 0.35, 0.27, 0.17; 19.9, 8.7, 9.0 | 0.02; 0.3 |
+| Its batch executes, p50; p99 (ms) | 0.005; 0.02 | 0.006; 0.05 |
+| From execution to commit, p50; p99 (ms) | 4.4, 3.9, 3.3; 11.9, 8.9, 7.4 | 2.6, 2.7, 2.6; 3.5, 4.7, 3.4 |
+| Of that, the journal's sync, p50; p99 (ms) | 0.50, 0.45, 0.42; 3.4, 2.3, 1.0 | 0.35, 0.38, 0.35; 0.9, 1.5, 0.7 |
+| Its reply waits to be sent, p50; p99 (ms) | 1.3, 1.0, 0.7; 3.8, 3.4, 3.5 | 0.07; 0.3 |
+| A worker's iteration, p50; p99 (ms) | 1.5, 1.3, 0.7; 7.8, 7.2, 7.0 | 0.04; 0.3 |
+| The 12 workers: user space, kernel, waiting for a core, asleep (%) | 52-56, 42-48, 0, 0-1 | 30-31, 57, 1, 11-13 |
+| Their cores for receiving, executing, sending, background work | 1.8, 4.0-4.4, 4.3-4.8, 1.3-1.4 | 1.6, 2.8, 4.6, 0.5 |
+| Busy time of the median, the 90th percentile and the busiest worker (%) | 99-100, 99-100, 99-100 | 87-89, 90-91, 91-92 |
+| The 3 log loops: user space, kernel, asleep (%) | 18-21, 31-41, 38-51 | 16-17, 74-77, 7-10 |
+| Cores of data nodes; of log nodes | 12.0; 1.7-2.1 | 10.7; 2.9 |
+
+The socket, turn, batch and send rows are from the samples of kind `read`. A forwarded write has no sample of its own kind, because its gateway executes no write, and it passes the same stages.
+A request on a site address passes the socket, the turn and the send twice, on the gateway and on the primary.
+
+## Reading
+
+- **At the peak, the machines are busy.** No worker sleeps, and none is busier than the others, so there is no straggler to relieve. The disk and the log nodes have slack.
+  Half of the workers' time is the kernel's work for packets, and executing commands takes a third.
+- **The slowest 1% wait for long iterations.** An iteration's p99 is 7 ms, and a write needs about six iterations on two workers. The limit is 2.5 of the typical write's 10 ms.
+  The rest is queueing behind other requests' work.
+- **Steal makes it worse, but is not the cause.** The run without steal has 25 ms. Runs of 6 s had 17 to 20 ms, so short runs understate it.
+- **Unpipelined, the wait is close to the limit, and the cost is the problem:** 64 µs of the data nodes' CPU time for each operation, two thirds of it in the kernel. Loops fill spare time with
+  smaller batches, so 89% is not 89% of the capacity.
+
+So each worker needs less to do. In order: one port for all shards, so that a client's batch is one packet; sessions and log messages for each worker instead of each shard; fewer packets between nodes.
