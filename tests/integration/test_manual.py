@@ -60,5 +60,5 @@ def test_known_issues_name_exactly_the_expected_failures():
         for path in REPOSITORY_ROOT.glob("tests/regression/*/*.py")
         if "\nKNOWN_ISSUE = " in path.read_text()
     }
-    section = read_file("README.md").partition("## Known issues")[2].partition("\n## ")[0]
-    assert set(re.findall(r"`([a-z_]+/[a-z0-9_]+)`", section)) == open_names
+    page = read_file("docs/known-issues.md")
+    assert set(re.findall(r"`([a-z_]+/[a-z0-9_]+)`", page)) == open_names
