@@ -6,13 +6,18 @@ export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_ctime,include_f
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := true
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
-PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
-# The regression scripts mostly wait, but some of them fill several GB of memory.
-REGRESSION_PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# Tests of running clusters mostly wait, and two such runs share the machine.
+PYTEST := $(PYTHON) -m pytest --durations 10 -n $(shell echo $$(( (5 * $(JOBS) + 15) / 16 )))
 # A cluster needs more CPU time under a sanitizer.
-SANITIZED_PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+SANITIZED_PYTEST := $(PYTHON) -m pytest --durations 10 -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+CTEST := scripts/run-on-spare-cores ctest -j $(shell echo $$(( ($(JOBS) + 1) / 2 ))) --output-on-failure
+# Runs the targets that follow at the same time, and prints the output of each when it ends.
+MAKE_CONCURRENTLY := $(MAKE) --no-print-directory --keep-going --output-sync=target \
+  -j $(shell echo $$(( $(JOBS) < 8 ? 1 : 8 )))
 
-.PHONY: all configure run package portable build-tests test test-bugs soak verify lint format sanitize sanitize-threads fuzz clean
+.PHONY: all configure run package portable build-tests test test-bugs soak verify lint format fuzz clean \
+  run-unit-tests run-cluster-tests run-regression-scripts build-sanitizers sanitize sanitize-units \
+  sanitize-clusters sanitize-threads
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -38,9 +43,16 @@ build-tests: configure
 	cmake --build build -j $(JOBS)
 
 test: build-tests
-	ctest --test-dir build -j $(JOBS) --output-on-failure --progress --timeout 600
+	$(MAKE_CONCURRENTLY) run-unit-tests run-cluster-tests run-regression-scripts
+
+run-unit-tests:
+	$(CTEST) --test-dir build --timeout 600
+
+run-cluster-tests:
 	$(PYTEST) -m "not soak" tests --ignore tests/regression
-	$(REGRESSION_PYTEST) tests/regression
+
+run-regression-scripts:
+	$(PYTEST) tests/regression
 
 soak: build-tests
 	$(PYTHON) -m pytest -m soak tests
@@ -76,26 +88,25 @@ SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_for
 MEMORY_REPORTS := $(CURDIR)/build/sanitize/reports
 RACE_REPORTS := $(CURDIR)/build/threads/reports
 
-# Some cluster tests need the earlier releases. `build-tests` builds them beside the unit tests,
-# whose last simulations leave most cores idle.
-sanitize: configure
-	scripts/install-test-packages
+build-sanitizers: build-tests
 	$(CMAKE_CONFIGURE) -B build/sanitize -DKEELKV_SANITIZERS=address,undefined
 	cmake --build build/sanitize -j $(JOBS)
-	nice $(MAKE) build-tests & \
-	  ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200; \
-	  status=$$?; wait $$! && exit $$status
+	$(CMAKE_CONFIGURE) -B build/threads -DKEELKV_SANITIZERS=thread
+	cmake --build build/threads -j $(JOBS) --target keelkv keelkv_instrumented slot_checker io_test
+
+sanitize: sanitize-units sanitize-clusters sanitize-threads
+
+sanitize-units: build-sanitizers
+	$(CTEST) --test-dir build/sanitize --timeout 1200
+
+sanitize-clusters: build-sanitizers
 	rm -rf $(MEMORY_REPORTS) && mkdir $(MEMORY_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize ASAN_OPTIONS=log_path=$(MEMORY_REPORTS)/report \
 	  $(SANITIZED_PYTEST) -m "not soak" $(SANITIZED_TESTS) \
 	  tests/fault/test_compression.py::test_checked_history_with_every_value_compressed
 	! grep -r -B 200 SUMMARY $(MEMORY_REPORTS)
 
-sanitize-threads: configure
-	scripts/install-test-packages
-	scripts/build-previous-release
-	$(CMAKE_CONFIGURE) -B build/threads -DKEELKV_SANITIZERS=thread
-	cmake --build build/threads -j $(JOBS) --target keelkv keelkv_instrumented slot_checker io_test
+sanitize-threads: build-sanitizers
 	build/threads/io_test --gtest_brief=1 --gtest_filter='*ThreadPool*:*ThreadConfiner*'
 	rm -rf $(RACE_REPORTS) && mkdir $(RACE_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/threads TSAN_OPTIONS=log_path=$(RACE_REPORTS)/report \

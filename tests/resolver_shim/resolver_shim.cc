@@ -19,7 +19,7 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
   std::snprintf(text.data(), text.size(), "%s/%s", std::getenv("KEELKV_HOSTS_DIRECTORY"), name);
   std::FILE* file = std::fopen(text.data(), "r");
   if (file == nullptr) return EAI_NONAME;
-  if (std::fscanf(file, "%63s", text.data()) == 1) sleep(std::atoi(text.data()));
+  if (std::fscanf(file, "%63s", text.data()) == 1) sleep(std::strtoul(text.data(), nullptr, 10));
   *result = nullptr;
   for (addrinfo** end = result; std::fscanf(file, "%63s", text.data()) == 1;) {
     resolve(text.data(), service, hints, end);

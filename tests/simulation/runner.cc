@@ -1,10 +1,11 @@
 #include "simulation/runner.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <bit>
-#include <cinttypes>
 #include <csignal>
 
 #include "base/check.h"
@@ -180,8 +181,10 @@ SeedRange get_seed_range(SeedRange default_range) {
   const char* text = std::getenv("KEELKV_SEEDS");
   if (text == nullptr) return default_range;
   SeedRange range;
-  KEELKV_CHECK(std::sscanf(text, "%" SCNu64 ":%" SCNu64, &range.first, &range.count) == 2,
-               "KEELKV_SEEDS must be FIRST:COUNT, not {:?}", text);
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, ':');
+  KEELKV_CHECK(
+      absl::SimpleAtoi(fields.first, &range.first) && absl::SimpleAtoi(fields.second, &range.count),
+      "KEELKV_SEEDS must be FIRST:COUNT, not {:?}", text);
   return range;
 }
 
