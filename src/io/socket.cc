@@ -11,7 +11,7 @@
 #include "base/types.h"
 #include "io/backend.h"
 #include "io/connector.h"
-#include "io/thread_pool.h"
+#include "io/handshake_pool.h"
 #include "io/tls.h"
 
 namespace keelkv::io {
@@ -56,6 +56,7 @@ void Socket::configure(EventLoop& loop, StreamHandler& handler, const StreamOpti
   is_urgent_ = options.is_urgent;
   sending_ = options.preamble;
   if (options.tls) tls_ = std::make_shared<TlsSession>(*options.tls, server);
+  awaits_client_hello_ = tls_ && !is_urgent_ && server == nullptr;
 }
 
 void Socket::connect(const Endpoint& endpoint) {
@@ -111,6 +112,9 @@ void Socket::close(Error error) {
   close_reason_ = std::move(error);
   if (is_open()) watcher_.reset();
   descriptor_.reset();
+  if (is_handshake_running_ && HandshakePool::get_instance().cancel_step(handshake_step_id_)) {
+    is_handshake_running_ = false;
+  }
   if (handler_ != nullptr) schedule_notification();
 }
 
@@ -272,7 +276,9 @@ void Socket::start_sending() {
 void Socket::handle_events(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0 && is_send_blocked_) start_sending();
   if (!is_open() || events == EPOLLOUT) return;
-  if (should_receive()) {
+  if (awaits_client_hello_ && (events & EPOLLRDHUP) != 0) [[unlikely]] {
+    close({ErrorCode::kUnavailable, "connection closed by the peer"});
+  } else if (should_receive()) {
     receive();
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     fail(ECONNRESET, "receive");
@@ -329,23 +335,29 @@ void Socket::handle_received(std::string_view bytes) {
 // A handshake takes about a millisecond, so thousands of connecting clients would stall the loop.
 // Urgent streams are few, and must not queue behind those.
 void Socket::start_handshake_step(std::string_view ciphertext) {
-  static ThreadPool& pool = *new ThreadPool(
-      "tls-handshake", (std::thread::hardware_concurrency() + 3) / 4, ThreadPriority::kBackground);
-  is_handshake_running_ = true;
-  pool.submit([this, tls = tls_, mailbox = loop_->get_mailbox(), bytes = std::string(ciphertext)] {
+  const auto run_step = [this, tls = tls_,
+                         mailbox = loop_->get_mailbox()](const Result<std::string>& bytes) {
     std::string plaintext;
-    Status status = tls->decrypt(bytes, plaintext);
+    Status status = bytes ? tls->decrypt(*bytes, plaintext) : std::unexpected(bytes.error());
     mailbox->post([this, status = std::move(status), plaintext = std::move(plaintext)] {
-      is_handshake_running_ = false;
-      if (!is_open()) return;
-      input_.append(plaintext);
-      update_receiving();
-      schedule_notification();
-      handle_decrypted(status, !plaintext.empty());
-      if (is_open() && !waiting_ciphertext_.empty())
-        handle_received(std::exchange(waiting_ciphertext_, {}));
+      finish_handshake_step(status, plaintext);
     });
-  });
+  };
+  is_handshake_running_ = true;
+  handshake_step_id_ = HandshakePool::get_instance().submit_step(
+      {handshake_step_count_++, std::string(ciphertext), run_step});
+}
+
+void Socket::finish_handshake_step(Status status, std::string_view plaintext) {
+  is_handshake_running_ = false;
+  if (!is_open()) return;
+  awaits_client_hello_ = tls_->awaits_client_hello();
+  input_.append(plaintext);
+  update_receiving();
+  schedule_notification();
+  handle_decrypted(std::move(status), !plaintext.empty());
+  if (is_open() && !waiting_ciphertext_.empty())
+    handle_received(std::exchange(waiting_ciphertext_, {}));
 }
 
 void Socket::handle_decrypted(Status status, bool has_new_input) {

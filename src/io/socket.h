@@ -77,6 +77,7 @@ class Socket {
 
   void close(Error error);
   void start_handshake_step(std::string_view ciphertext);
+  void finish_handshake_step(Status status, std::string_view plaintext);
   void handle_decrypted(Status status, bool has_new_input);
   void finish_release();
   void present_buffered_input();
@@ -108,7 +109,10 @@ class Socket {
   bool should_report_drain_ = false;
   bool should_close_after_flush_ = false;
   bool is_handshake_running_ = false;  // Another thread is using tls_.
-  std::string waiting_ciphertext_;     // It holds what was received meanwhile.
+  bool awaits_client_hello_ = false;   // This is the state of tls_ before the running step.
+  std::uint8_t handshake_step_count_ = 0;
+  std::uint64_t handshake_step_id_ = 0;
+  std::string waiting_ciphertext_;  // It holds what was received during the step.
   std::shared_ptr<TlsSession> tls_;
   std::move_only_function<void(ReleasedStream)> release_callback_;
   std::unique_ptr<Connector> connector_;

@@ -6,13 +6,13 @@
 
 #include <algorithm>
 #include <array>
-#include <ctime>
 #include <functional>
 #include <set>
 #include <vector>
 
 #include "base/types.h"
 #include "io/prometheus.h"
+#include "io/tls_resumption.h"
 
 namespace keelkv::io {
 namespace {
@@ -38,12 +38,6 @@ void set_expected_host(X509_VERIFY_PARAM* parameters, const std::string& host) {
   } else {
     X509_VERIFY_PARAM_set1_host(parameters, host.data(), host.size());
   }
-}
-
-UnixMilliseconds read_expiry_time(const X509* certificate) {
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
-  return UnixMilliseconds{timegm(&expiry)} * 1000;
 }
 
 // Returns the time at which `certificate` expires, if it is valid now.
@@ -132,6 +126,18 @@ bool has_host(SSL_CTX* context, const std::string& host) {
               : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
 }
 
+// If the certificate's file has no chain, OpenSSL would look for one among the authorities in each
+// handshake, which lists their directory and verifies the signatures.
+void build_chain_once(SSL_CTX* context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  if (SSL_CTX_get0_certificate(context) != nullptr && chain == nullptr) {
+    SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR);
+    ERR_clear_error();
+  }
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+}
+
 // The first handshake would otherwise decode these, and publish them to the other threads with an
 // atomic flag in libcrypto, which ThreadSanitizer does not see.
 void decode_trusted_extensions(SSL_CTX* context) {
@@ -188,6 +194,8 @@ Status TlsContext::reload() {
   const bool verifies_clients = require_client_certificate && role == TlsRole::kServer;
   expiry_time_ = std::min(own_expiry_time,
                           verifies_clients ? compute_authority_expiry_time(context) : kNoExpiry);
+  build_chain_once(context);
+  if (role == TlsRole::kServer) enable_session_resumption(context);
   decode_trusted_extensions(context);
   const std::lock_guard lock(context_mutex_);
   context_ = owner;
@@ -287,6 +295,13 @@ Status TlsSession::encrypt(std::string& plaintext, std::string& ciphertext) {
 }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+
+bool TlsSession::awaits_client_hello() const {
+  // With TLS 1.3, the server answers an accepted ClientHello with its Finished message.
+  char finished_byte = 0;
+  return SSL_is_server(ssl_.get()) == 1 && SSL_version(ssl_.get()) != TLS1_2_VERSION &&
+         SSL_get_finished(ssl_.get(), &finished_byte, 1) == 0;
+}
 
 bool TlsSession::has_input_ended() const {
   return (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;

@@ -85,6 +85,8 @@ class TlsSession {
   Status encrypt(std::string& plaintext, std::string& ciphertext);
 
   bool is_established() const;
+  // Returns whether this is a server whose client cannot send data before it has had an answer.
+  bool awaits_client_hello() const;
   bool has_output() const { return !output_.empty(); }
   // Returns whether decrypt() has met the peer's close_notify.
   bool has_input_ended() const;

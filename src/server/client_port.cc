@@ -303,20 +303,23 @@ void ClientPort::handle_shard_change() {
 
 void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor socket) {
   NodeContext& node = get_node();
-  if (node.client_count++ >= node.configuration.server.max_clients) {
+  const std::uint64_t max_clients = node.configuration.server.max_clients;
+  const std::uint64_t client_count = ++node.client_count;
+  if (client_count > max_clients + get_max_overflow_count(max_clients)) {
     --node.client_count;
     ++get_statistics().rejected_connection_count;
-    constexpr std::string_view kReply = "-ERR max number of clients reached\r\n";
-    if (!node.client_tls) send(socket.get(), kReply.data(), kReply.size(), MSG_NOSIGNAL);
+    const std::string reply = fmt::format("-{}\r\n", kMaxClientsError);
+    if (!node.client_tls) send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
     return;
   }
-  ++get_statistics().accepted_connection_count;
+  if (client_count <= max_clients) ++get_statistics().accepted_connection_count;
   const std::uint64_t id = node.next_client_id++;
   std::string address = io::format_endpoint(io::get_remote_endpoint(socket.get()));
   auto session = std::make_unique<Session>(*this, id, std::move(socket));
   session->get_info().address = std::move(address);
   session->set_view(view);
   if (view != control::kDirectView) session->use_gateway();
+  if (client_count > max_clients) session->require_operator();
   count_client(view);
   // Until a confirmation, a password that is set later could not be told from one that was missed.
   if (session->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});

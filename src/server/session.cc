@@ -60,7 +60,20 @@ Session::Resumer Session::suspend() {
   };
 }
 
+void Session::require_operator() {
+  const auto refuse = [this] {
+    ++port_.get_statistics().rejected_connection_count;
+    close_with_error(kMaxClientsError);
+  };
+  overflow_admission_ = std::make_unique<OverflowAdmission>(
+      port_.get_worker().get_loop(), OverflowAdmission::Callbacks{refuse, [this] { abort(); }});
+}
+
 std::size_t Session::handle_input(std::string_view input) {
+  if (overflow_admission_ && !overflow_admission_->is_admitted()) [[unlikely]] {
+    if (const auto all_input = overflow_admission_->handle_input(input)) handle_input(*all_input);
+    return input.size();
+  }
   port_.get_statistics().input_bytes += input.size();
   if (is_closing_ || is_input_final_) [[unlikely]] {
     handle_final_input(input);
@@ -257,10 +270,14 @@ bool Session::execute_large_request(MonotonicTime& now) {
 }
 
 void Session::reject_input() {
-  const std::size_t reply_begin = get_reply().get_position();
-  get_reply().write_error(input_.get_error());
-  if (GatewayClient* client = find_gateway_client()) client->hold_local_reply(reply_begin);
   port_.get_statistics().record_error(input_.get_error());
+  close_with_error(input_.get_error());
+}
+
+void Session::close_with_error(std::string_view error) {
+  const std::size_t reply_begin = get_reply().get_position();
+  get_reply().write_error(error);
+  if (GatewayClient* client = find_gateway_client()) client->hold_local_reply(reply_begin);
   close_after_replies();
 }
 

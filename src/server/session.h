@@ -10,6 +10,7 @@
 #include "server/connection/connection.h"
 #include "server/executor/client_executor.h"
 #include "server/memory/input_memory_wait.h"
+#include "server/overflow_admission.h"
 #include "server/request_buffer.h"
 #include "server/request_tracer.h"
 
@@ -87,6 +88,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
   // --- For the port ---
 
+  // Call this for a new connection beyond max_clients.
+  void require_operator();
   // Schedules handle_wakeup().
   void wake() override;
   // Closes once it has executed the requests that arrive next. A client that waits for each reply
@@ -171,6 +174,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
            (socket_queued_bytes_ >= kMaxSocketQueuedBytes &&
             input_.get_size() < kMaxStalledInputBytes);
   }
+  void close_with_error(std::string_view error);
   void release_replies();
   void update_flow_control(bool is_input_exhausted);
   void watch_output_stall();
@@ -204,6 +208,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
                                    MemoryUse::kOutput};
   RequestBuffer input_;
   std::optional<Connection> connection_;
+  std::unique_ptr<OverflowAdmission> overflow_admission_;
   std::unique_ptr<io::Timer> output_stall_timer_;
   std::unique_ptr<io::Timer> final_turn_timer_;
   std::unique_ptr<InputMemoryWait> input_memory_wait_;
