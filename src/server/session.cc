@@ -126,6 +126,10 @@ void Session::handle_pending_end_of_input() {
 void Session::wake() { port_.get_worker().get_scheduler().schedule_wakeup(*this); }
 
 void Session::handle_wakeup() {
+  // The end of the stream must directly follow the reply of a final blocking command.
+  if (closes_after_input_ && !has_input_ended_) [[unlikely]] {
+    update_closing(!has_waiting_requests_);
+  }
   release_replies();
   if (has_waiting_requests_ || has_input_ended_ || has_due_retry()) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
@@ -136,19 +140,34 @@ void Session::handle_wakeup() {
 void Session::finish_turn(bool is_input_exhausted) {
   input_.rewind();
   has_waiting_requests_ = !is_input_exhausted;
-  // An element popped for a client that has left would be lost.
-  if ((closes_after_input_ && is_input_exhausted && !expects_callback() &&
-       (has_input_ended_ || input_.get_size() == 0)) ||
-      ((closes_after_input_ || is_end_of_input_pending_) &&
-       (is_blocked() || is_blocked_on_primary() || has_abandoned_pop()))) {
-    stop_blocking();
-    is_closing_ = true;
+  if (closes_after_input_ || is_end_of_input_pending_) [[unlikely]] {
+    update_closing(is_input_exhausted);
   }
   release_replies();
   if (!is_input_exhausted && can_execute() && !is_waiting() && !is_parsing_large_request_) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
   }
   update_flow_control(is_input_exhausted);
+}
+
+void Session::update_closing(bool is_input_exhausted) {
+  const bool is_executed = closes_after_input_ && is_input_exhausted && !expects_callback();
+  // An element popped for a client that has left would be lost. One that stays gets its reply.
+  const bool is_abandoned = (has_input_ended_ || is_end_of_input_pending_) &&
+                            (is_blocked() || is_blocked_on_primary() || has_abandoned_pop());
+  const GatewayClient* const client = find_gateway_client();
+  const bool may_block = is_blocked() || (client != nullptr && client->has_blocking_request());
+  if (is_abandoned ||
+      (is_executed && (has_input_ended_ || (input_.get_size() == 0 && !may_block)))) {
+    stop_blocking();
+    is_closing_ = true;
+  }
+}
+
+Duration Session::measure_idle_time(MonotonicTime now) {
+  const std::uint64_t byte_count = input_.get_total_bytes() + connection_->get_total_sent_bytes();
+  if (std::exchange(transferred_bytes_, byte_count) != byte_count) last_transfer_time_ = now;
+  return now - std::max(get_last_request_time(), last_transfer_time_);
 }
 
 void Session::release_replies() {

@@ -106,6 +106,9 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void close_or_abort();
   // Calls close_or_abort(), logs `cause`, and counts the disconnection.
   void abort_at_limit(std::string_view cause);
+  // Returns the time since the last request, or since the first call that saw the latest bytes in
+  // either direction.
+  Duration measure_idle_time(MonotonicTime now);
   // Call this for an idle session.
   void free_empty_buffers();
   std::size_t get_reserved_bytes() const { return buffer_memory_.get_size_bytes(); }
@@ -175,6 +178,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
             input_.get_size() < kMaxStalledInputBytes);
   }
   void close_with_error(std::string_view error);
+  void update_closing(bool is_input_exhausted);
   void release_replies();
   void update_flow_control(bool is_input_exhausted);
   void watch_output_stall();
@@ -217,6 +221,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   std::size_t peak_socket_bytes_ = 0;  // This is the maximum since the socket's queue was empty.
   std::pair<std::uint64_t, std::size_t> last_progress_;
   MonotonicTime last_progress_time_;
+  std::uint64_t transferred_bytes_ = 0;
+  MonotonicTime last_transfer_time_ = MonotonicTime::min();
   MonotonicTime client_wait_start_time_ = MonotonicTime::max();
 };
 

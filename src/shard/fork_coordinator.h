@@ -19,6 +19,9 @@ class ForkCoordinator {
   bool can_start(const ForkKeys& keys, MonotonicTime now) const;
   // A request waits for a locked key.
   void add_lock_waiter() { has_lock_waiter_ = true; }
+  bool has_open_group() const {
+    return replayer_.has_open_group() || scheduler_.find_open_group() != nullptr;
+  }
   // Returns whether a record group may still change a key of `slots`.
   bool has_locked_key_in(const SlotSet& slots) const;
   // See Shard::reserve_snapshot_position().

@@ -24,6 +24,9 @@ class SlowCommandRunner {
   void hold_forked_reply(ReplyGate& gate, const Request& request, std::size_t reply_begin,
                          const Dependency& dependency);
 
+  // Returns whether the log has a record group that still locks keys on the replicas.
+  bool has_open_group() const { return forks_.has_open_group(); }
+
   // Opens a transaction, and gives the database to the thread that will use it. Commands and
   // background work then wait. `observer` stands in for the key observer.
   store::Transaction& begin_offload(ReplyGate& gate, const Request& request,

@@ -37,6 +37,15 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
   if (const auto error = check_permissions(spec, arguments)) {
     return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
   }
+  if (script_move_id_ && covers_keyspace(spec)) {
+    const shard::MoveId move_id =
+        get_shard().get_slot_ownership().get_state().finished.attempt.move_id;
+    if (move_id > std::max(*script_move_id_, reported_move_id_)) {
+      missed_move_id_ = move_id;
+      get_shard().get_command_runner().set_postponed_request({});  // This undoes earlier writes.
+      return std::string(kMissedMoveError);
+    }
+  }
   const auto is_admitted = [&](std::optional<Slot> slot) {
     const auto access = spec.has_flag(kWriteFlags) ? shard::Access::kWrite : shard::Access::kRead;
     return get_shard().get_command_runner().admit_script_command({access, slot}) ==
@@ -56,6 +65,11 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
   get_port_executor().get_recorder().add_nested_call(spec, {});
   if (script_reads_) script_reads_->add_command(spec, arguments);
   return std::nullopt;
+}
+
+bool ClientEnvironment::take_missed_move_of_script() {
+  if (missed_move_id_) reported_move_id_ = *missed_move_id_;
+  return std::exchange(missed_move_id_, {}).has_value();
 }
 
 void ClientEnvironment::execute_nested_command(const CommandSpec& spec, Arguments arguments,

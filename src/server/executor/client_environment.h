@@ -7,6 +7,7 @@
 #include "commands/command_context.h"
 #include "server/executor/atomic_request.h"
 #include "server/executor/client_state.h"
+#include "server/executor/move_check.h"
 #include "server/executor/script_reads.h"
 
 namespace keelkv::server {
@@ -78,11 +79,19 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
 
   // Drops the messages and statistics of a request whose transaction was undone.
   void discard_side_effects();
+  // Returns whether check_script_command() has postponed the request because of `script_move_id_`.
+  // The caller then replies with kMissedMoveError, which no later script gets for the same move.
+  bool take_missed_move_of_script();
+
+  // If this is set, the request's scripts may cover the keyspace only until a later move.
+  std::optional<shard::MoveId> script_move_id_;
 
  private:
   void handle_work_limit(std::size_t unit_count) final;
 
   bool is_in_nested_command_ = false;
+  std::optional<shard::MoveId> missed_move_id_;
+  shard::MoveId reported_move_id_ = 0;
   std::size_t first_command_message_index_ = 0;
   std::unique_ptr<ScriptReads> script_reads_;
 };

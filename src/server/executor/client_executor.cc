@@ -1,5 +1,6 @@
 #include "server/executor/client_executor.h"
 
+#include "base/injection.h"
 #include "commands/command_error.h"
 #include "commands/log_space.h"
 #include "server/fan_out_registry.h"
@@ -26,26 +27,8 @@ std::size_t get_max_argument_count(const CommandSpec& session_command) {
                                                      : kMaxSessionArgumentCount;
 }
 
-constexpr std::string_view kMissedMoveError =
-    "ERR slots have moved since this connection last saw the shard; nothing was executed here. "
-    "Reconnect to the cluster, and flush or read every shard again";
-
-constexpr auto kKeyspaceCommands =
-    std::to_array<std::string_view>({"dbsize", "flushall", "flushdb", "keys", "scan"});
 constexpr auto kTopologyCommands =
     std::to_array<std::string_view>({"cluster|nodes", "cluster|shards", "cluster|slots"});
-
-// Returns the name of the request's command that covers the whole keyspace, or an empty one.
-// `queue` has the commands of an open MULTI block, or is null.
-std::string_view find_keyspace_command(const CommandSpec& spec, const CommandQueue* queue) {
-  if (queue == nullptr || !spec.has_flag(kExecutesQueue))
-    return std::ranges::count(kKeyspaceCommands, spec.name) > 0 ? spec.name : std::string_view();
-  if (queue->has_rejected_command) return {};
-  for (const QueuedCommand& command : queue->commands) {
-    if (std::ranges::count(kKeyspaceCommands, command.spec->name) > 0) return command.spec->name;
-  }
-  return {};
-}
 
 FanOutKey make_fan_out_key(const ClientInfo& client, std::string_view command) {
   return {client.address.substr(0, client.address.rfind(':')), std::string(command)};
@@ -193,7 +176,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (tracker_ && spec != nullptr) [[unlikely]] {
     tracker_->begin_request(*spec, arguments);
   }
-  has_checked_moves_ &= is_waiting();
+  if (!is_waiting()) has_checked_moves_ = has_move_check_ = false;
   is_awaiting_lease_ = false;
   if (shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
       time_wait.has_arrival_time() && !is_waiting() &&
@@ -261,6 +244,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     if (get_port_executor().get_pause().applies_to(is_write)) {
       // The pause has its own deadline, which an operator has chosen.
       wait_limit_.reset();
+      record_move_check();
       state_.enter_state(kWaiting);
       return false;
     }
@@ -282,13 +266,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
                           fmt::format("ERR '{}' has {} arguments, the limit is {}", spec.name,
                                       arguments.size(), get_max_argument_count(spec)));
   }
-  if (!slot && gateway_client_ && !find_keyspace_command(spec, find_command_queue()).empty() &&
-      gateway_client_->has_blocking_request()) {
-    // Slots can move while the earlier request blocks, so the check below must follow its reply.
-    state_.enter_state(kWaiting);
-    return false;
-  }
-  if (!slot && !require_known_moves(spec, arguments)) return false;
+  if ((!slot || spec.has_flag(kHasToken)) && !require_known_moves(spec, arguments)) return false;
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
   if (const CommandQueue* const queue = find_command_queue();
@@ -319,15 +297,66 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   return true;
 }
 
+bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments arguments) {
+  const ShardScope scope =
+      find_shard_scope(get_command_table(), spec, arguments, find_command_queue());
+  if (scope.is_empty() && spec.has_flag(kHasToken | kExecutesQueue)) return true;
+  if (gateway_client_ && !scope.keyspace_command.empty() &&
+      gateway_client_->has_blocking_request()) {
+    // Slots can move while the earlier request blocks, so the check below must follow its reply.
+    state_.enter_state(kWaiting);
+    return false;
+  }
+  // A gateway checks its own clients.
+  if (!std::exchange(has_checked_moves_, true) && forwarded_client_ == nullptr &&
+      !require_reported_moves(spec, scope)) {
+    return false;
+  }
+  if (scope.is_empty() || (find_command_queue() != nullptr && !spec.has_flag(kExecutesQueue)))
+    return true;
+  record_move_check();
+  if (gateway_client_) {
+    if (gateway_client_->try_set_move_check(move_check_)) return true;
+    state_.enter_state(kWaiting);
+    return false;
+  }
+  if (scope.has_keyless_script) script_move_id_ = move_check_.known_move_id;
+  const std::optional<shard::MoveId> move_id = find_last_move_id(get_port_executor());
+  const bool is_checked =
+      scope.changes_code || (!scope.keyspace_command.empty() && !scope.continues_scan);
+  if (!is_checked || !accepted_move_id_ || move_id <= accepted_move_id_ ||
+      reach_injection_point("bug_check_moves_only_at_arrival")) {
+    return true;
+  }
+  report_missed_move(*move_id);
+  return reject_request(&spec, kMissedMoveError);
+}
+
+void ClientExecutor::record_move_check() {
+  if (std::exchange(has_move_check_, true)) return;
+  const PortExecutor& port = get_port_executor();
+  move_check_ = forwarded_client_ != nullptr
+                    ? forwarded_client_->get_move_check()
+                    : MoveCheck{find_last_move_id(port), known_move_id_,
+                                get_listed_shard_count_and_last_id(port.get_topology()).second};
+  accepted_move_id_ = port.get_role() == shard::Role::kLoading
+                          ? move_check_.last_move_id
+                          : find_accepted_move_id(move_check_, get_shard().get_slot_ownership());
+}
+
+void ClientExecutor::report_missed_move(shard::MoveId last_move_id) {
+  mark_moves_as_reported(last_move_id);
+  mark_shards_as_reported();
+  known_move_limit_ = get_finished_move_limit(get_port_executor().get_topology());
+}
+
 // A client sends a command for the whole keyspace to each shard that it knows. After a move, it may
 // not know the new owner, or may have passed that shard already.
-bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments arguments) {
-  // The move for which a request waits takes it into account. A gateway checks its own clients.
-  if (std::exchange(has_checked_moves_, true) || forwarded_client_ != nullptr) return true;
+bool ClientExecutor::require_reported_moves(const CommandSpec& spec, const ShardScope& scope) {
   PortExecutor& port = get_port_executor();
   const std::optional<shard::MoveId> move_id = find_last_move_id(port);
   if (!known_move_id_) known_move_id_ = move_id;
-  const std::string_view command = find_keyspace_command(spec, find_command_queue());
+  const std::string_view command = scope.keyspace_command;
   if (command.empty()) {
     if (std::ranges::count(kTopologyCommands, spec.name) == 0) return true;
     if (move_id) mark_moves_as_reported(*move_id);
@@ -343,12 +372,10 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
       port.confirm_fan_out(get_id(), make_fan_out_key(get_info(), command), *move_id);
       return false;
     }
-    mark_moves_as_reported(*move_id);
-    mark_shards_as_reported();
-    known_move_limit_ = get_finished_move_limit(port.get_topology());
+    report_missed_move(*move_id);
     return reject_request(&spec, kMissedMoveError);
   }
-  if (spec.name == "scan" && arguments[1] != "0") return true;
+  if (scope.continues_scan) return true;
   // The request may wait for a move, which does not wait for a client that omits its target.
   if (mark_shards_as_reported() && !port.get_topology().growing_shards.empty())
     return reject_request(&spec, kMissedMoveError);

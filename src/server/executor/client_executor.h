@@ -66,10 +66,14 @@ class ClientExecutor : public RequestRunner {
   bool require_valid_lease(const commands::CommandSpec& spec, std::optional<Slot> slot);
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
-  // Returns false if `spec` covers the whole keyspace and the client may have missed a change of
-  // the shard's slots. It has then refused the request, or has started
-  // PortExecutor::confirm_fan_out().
+  // Returns false if the request covers the whole shard and the client may have missed a change of
+  // its slots, before or after the request's arrival. The request is then refused, or waits.
   bool require_known_moves(const commands::CommandSpec& spec, commands::Arguments arguments);
+  // Checks the moves before the arrival. It may start PortExecutor::confirm_fan_out().
+  bool require_reported_moves(const commands::CommandSpec& spec, const ShardScope& scope);
+  // Only the first call for a request has an effect.
+  void record_move_check();
+  void report_missed_move(shard::MoveId last_move_id);
   void mark_moves_as_reported(shard::MoveId last_move_id);
   // Returns whether the shards in CLUSTER SLOTS have changed since the previous call.
   bool mark_shards_as_reported();
@@ -85,7 +89,11 @@ class ClientExecutor : public RequestRunner {
   std::pair<std::size_t, ShardId> known_shard_count_and_last_id_;
   bool has_recorded_fan_out_ = false;
   bool has_unconfirmed_fan_out_ = false;
-  bool has_checked_moves_ = false;  // This describes the current request.
+  // These describe the current request. The last two are valid if `has_move_check_` is set.
+  bool has_checked_moves_ = false;
+  bool has_move_check_ = false;
+  MoveCheck move_check_;
+  std::optional<shard::MoveId> accepted_move_id_;
 };
 
 inline constexpr std::string_view kCrossSlotError =

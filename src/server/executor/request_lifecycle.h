@@ -197,6 +197,7 @@ class RequestLifecycle : public ClientEnvironment {
 inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
   using enum RequestState;
   is_request_slow_ = is_block_slow_ = false;
+  script_move_id_.reset();
   wait_limit_.finish_request();
   if (state_.is_in(kExecuting)) [[likely]] {
     state_.enter_state(blocked_command_ ? kBlocked : kIdle);

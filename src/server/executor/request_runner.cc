@@ -77,7 +77,8 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
     const shard::Dependency& dependency) {
   if (get_shard().get_command_runner().has_postponed_request()) [[unlikely]] {
     discard_attempt();
-    admit(*get_shard().get_command_runner().take_postponed_request());
+    const shard::Request request = *get_shard().get_command_runner().take_postponed_request();
+    take_missed_move_of_script() ? get_reply().write_error(kMissedMoveError) : void(admit(request));
     return false;
   }
   if (dependency.wrote_record) get_port_executor().handle_write();

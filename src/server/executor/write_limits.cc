@@ -67,8 +67,9 @@ std::optional<std::string_view> find_script_refusal(const WriteLimits& limits,
 
 bool WriteLimits::undo_if_exceeded(const AtomicRequest& request, store::Transaction& transaction,
                                    resp::ReplyWriter& reply, std::size_t reply_begin) const {
-  if (!transaction.has_requested_write()) return false;
-  std::optional<std::string_view> error = find_refusal(*this, request, transaction);
+  std::optional<std::string_view> error;
+  if (transaction.has_requested_write()) error = find_refusal(*this, request, transaction);
+  // A request whose only write was refused may still have published.
   if (!error)
     error = find_script_refusal(*this, request, transaction, reply.get_bytes_since(reply_begin));
   if (!error) return false;

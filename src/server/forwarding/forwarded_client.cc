@@ -51,6 +51,8 @@ bool ForwardedClient::handle_item(const Item& item) {
       return true;
     case ItemType::kSessionState:
       return apply_state(item);
+    case ItemType::kSessionDetails:
+      return apply_details(item);
     case ItemType::kEndOfInput:
       has_input_ended_ = true;
       blocked_sequence_ = 0;
@@ -87,6 +89,14 @@ bool ForwardedClient::apply_state(const Item& item) {
   executor_->set_view(state->view);
   executor_->get_info().address = std::move(state->address);
   if (state->has_lost_watch) executor_->get_watches().invalidate();
+  return true;
+}
+
+bool ForwardedClient::apply_details(const Item& item) {
+  Result<SessionDetails> details = decode<SessionDetails>(item.payload);
+  if (!details) return false;
+  executor_->get_info().name = std::move(details->client_name);
+  move_check_ = details->move_check;
   return true;
 }
 
@@ -188,7 +198,10 @@ void ForwardedClient::drop_acknowledged_replies(SequenceNumber end_sequence) {
 
 void ForwardedClient::write_receipt(std::string_view reply, std::string& output) {
   // A forked write has read its keys long before this record, and earlier reads must precede that.
-  if (executor_->get_request_state() == RequestState::kRunning &&
+  // The gateway cannot repeat a read of a key that another client's forked write has locked.
+  if (carried_bytes_ < unlogged_replies_.size() &&
+      (executor_->get_request_state() == RequestState::kRunning ||
+       stream_.get_port().find_shard()->get_slow_command_runner().has_open_group()) &&
       !reach_injection_point("bug_repeat_read_before_forked_write")) {
     carried_bytes_ = unlogged_replies_.size();
   }

@@ -44,6 +44,7 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   // Once this is true, nothing more of this client may enter the log.
   bool is_cancelled() const;
   PrimaryStream& get_stream() const { return stream_; }
+  const MoveCheck& get_move_check() const { return move_check_; }
   // See ClientExecutor::is_leaving().
   bool is_leaving() const { return has_input_ended_ || is_cancelled(); }
   bool can_execute() const;
@@ -89,6 +90,7 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   bool try_offer(Lsn lsn) override;
 
   bool apply_state(const Item& item);
+  bool apply_details(const Item& item);
   // Returns the total of the shard's expired keys and fields, unless another thread has the shard.
   std::optional<std::uint64_t> find_expiry_count() const;
   std::size_t get_max_logged_reply_bytes() const;
@@ -124,6 +126,7 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   std::list<QueuedItem> backlog_;
   std::size_t backlog_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
+  MoveCheck move_check_;
   std::string user_name_;
   std::uint64_t user_id_ = 0;
   std::unique_ptr<ClientExecutor> executor_;

@@ -246,6 +246,7 @@ bool Gateway::handle_item(const Item& item) {
       if (state_ != State::kOpening) return false;
       state_ = State::kFenced;
       opened_fence_lsn_ = item.value;
+      has_version_4_primary_ = item.sequence >= std::to_underlying(ClusterVersion::k4);
       has_version_3_primary_ = item.sequence >= std::to_underlying(ClusterVersion::k3);
       try_activate_stream();
       return true;

@@ -85,6 +85,14 @@ bool GatewayClient::must_wait(const CommandSpec& spec) {
   return false;
 }
 
+bool GatewayClient::try_set_move_check(const MoveCheck& check) {
+  if (check == move_check_) return true;
+  if (has_unanswered_request()) return false;
+  move_check_ = check;
+  state_.reset();
+  return true;
+}
+
 bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
                                 std::optional<Slot> slot, std::string_view request_bytes) {
   if (!is_forwarded(spec)) return spec.has_flag(kExecutesQueue) && try_forward_block();
@@ -326,6 +334,10 @@ void GatewayClient::send_state() {
   std::uint64_t flags = needs_expiry ? kNeedsExpiry : 0;
   if (client_.find_script_reads() != nullptr) flags |= kNeedsScriptReads;
   gateway_.send_item({ItemType::kSessionState, index_, first_sequence_, flags, encode(*state_)});
+  if (gateway_.has_version_4_primary()) {
+    gateway_.send_item({ItemType::kSessionDetails, index_, first_sequence_, 0,
+                        encode(SessionDetails{client_.get_info().name, move_check_})});
+  }
   must_send_state_ = false;
   if (std::exchange(is_known_to_primary_, true)) return;
   for (std::size_t index = 0; index < requests_.size(); ++index) {

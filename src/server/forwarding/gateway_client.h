@@ -53,6 +53,9 @@ class GatewayClient {
   // instead. `request_bytes` is its encoding, or empty.
   bool try_forward(const commands::CommandSpec& spec, commands::Arguments arguments,
                    std::optional<Slot> slot, std::string_view request_bytes);
+  // Makes the primary apply `check` to the next request. Returns false if that must wait, because
+  // the unanswered requests have another.
+  bool try_set_move_check(const MoveCheck& check);
   // Makes the primary answer the current read, which this copy cannot answer at once.
   void forbid_local_read() { is_local_read_forbidden_ = true; }
   // Moves the output from `reply_begin` on behind the replies that are outstanding.
@@ -186,6 +189,7 @@ class GatewayClient {
   bool is_discarding_reply_ = false;
   // This is the state in which the unanswered requests were authorized, or null if it is outdated.
   std::unique_ptr<SessionState> state_;
+  MoveCheck move_check_;
   // This is null, or the last of `requests_`. The client executes nothing until it has finished.
   std::unique_ptr<SplitBlock> split_block_;
 

@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "commands/command_spec.h"
+#include "server/executor/move_check.h"
 
 namespace keelkv::server {
 
@@ -86,6 +87,9 @@ enum class ItemType : std::uint8_t {
   // The request `sequence` follows a failed write. This item precedes each kRequests that
   // acknowledges the reply to that write.
   kFollowsFailedWrite,
+
+  // --- From the gateway, to a primary that supports ClusterVersion::k4 ---
+  kSessionDetails,  // `payload` is the SessionDetails. This item follows each kSessionState.
 };
 
 // Selects the items that a gateway needs for a client's CLIENT TRACKING.
@@ -115,6 +119,11 @@ struct SessionState {
   std::string address;
   // The client's WATCH was executed on an earlier stream.
   bool has_lost_watch = false;
+};
+
+struct SessionDetails {
+  std::string client_name;
+  MoveCheck move_check;  // It applies to each request that covers the whole shard.
 };
 
 // Returns whether a gateway's own copy can repeat the command, so that no receipt carries its

@@ -1,0 +1,54 @@
+// A client sends some commands to every shard that it knows. If slots move while such a request
+// waits, it may omit them. This file has what the request carries to detect that, and the requests
+// that need it.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "commands/command_table.h"
+#include "server/executor/command_queue.h"
+#include "shard/slot_ownership.h"
+
+namespace keelkv::server {
+
+inline constexpr std::string_view kMissedMoveError =
+    "ERR slots have moved since this connection last saw the shard; nothing was executed here. "
+    "Reconnect to the cluster, and flush or read every shard again";
+
+inline constexpr auto kKeyspaceCommands =
+    std::to_array<std::string_view>({"dbsize", "flushall", "flushdb", "keys", "scan"});
+
+inline bool covers_keyspace(const commands::CommandSpec& spec) {
+  return !spec.has_keys() && std::ranges::count(kKeyspaceCommands, spec.name) > 0;
+}
+
+// Describes the shard at the arrival of a request. A move id is absent if the copy was loading.
+struct MoveCheck {
+  std::optional<shard::MoveId> last_move_id;
+  std::optional<shard::MoveId> known_move_id;  // The client has been able to learn of this move.
+  ShardId last_listed_shard_id = 0;
+
+  bool operator==(const MoveCheck&) const = default;
+};
+
+// Describes which of a request's commands depend on the set of the shard's slots.
+struct ShardScope {
+  std::string_view keyspace_command;  // This is empty or one of kKeyspaceCommands.
+  bool continues_scan = false;        // The request is a SCAN whose cursor detects a move.
+  bool changes_code = false;          // It changes the functions, or flushes the scripts.
+  bool has_keyless_script = false;    // It may call one of kKeyspaceCommands.
+
+  bool is_empty() const { return keyspace_command.empty() && !changes_code && !has_keyless_script; }
+};
+
+// `queue` has the commands of an open MULTI block, or is null.
+ShardScope find_shard_scope(const commands::CommandTable& table, const commands::CommandSpec& spec,
+                            commands::Arguments arguments, const CommandQueue* queue);
+
+// Returns the newest move after which a request that arrives now with `check` may execute. That
+// includes a move in its freeze, which has waited for clients that know both of its shards.
+std::optional<shard::MoveId> find_accepted_move_id(const MoveCheck& check,
+                                                   const shard::SlotOwnership& slots);
+
+}  // namespace keelkv::server
