@@ -77,7 +77,10 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
   // The only administrative writes are those of MIGRATION.
   if (context.transaction.is_migrating() && !spec.has_flag(kAdmin) && !context.is_replicated)
       [[unlikely]] {
-    if (spec.has_flag(kWrite)) return reply.write_error(kMigratingError);
+    if (spec.has_flag(kWrite)) {
+      context.transaction.mark_refused_write();
+      return reply.write_error(kMigratingError);
+    }
     if (reads_incomplete_slot(spec, context)) return reply.write_error(kIncompleteSlotError);
   }
   context.transaction.end_provisional_lifetime();

@@ -104,6 +104,13 @@ void Socket::finish_release() {
 void Socket::detach() {
   handler_ = nullptr;
   connector_.reset();
+  // Without close_notify, a peer reports a TLS error. That is right only after truncated output.
+  if (is_open() && tls_ && !is_handshake_running_ && tls_->is_established() &&
+      get_queued_bytes() == 0) {
+    tls_->end_output();
+    if (std::string alert; tls_->encrypt(output_, alert))
+      send(get_descriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
+  }
   close({});
 }
 

@@ -149,10 +149,10 @@ void ReplyGate::prepend_to_reply(std::size_t position, std::string_view bytes) {
   }
 }
 
-void ReplyGate::mark_watched_block(std::size_t position) {
+void ReplyGate::set_reply_kind(std::size_t position, ReplyKind kind) {
   if (get_held_reply_count() == 0 || marks_.back().end <= position) return;
   marks_.back().end = std::min(marks_.back().end, buffer_.size());
-  marks_.back().is_watched_block = true;
+  marks_.back().kind = kind;
 }
 
 void ReplyGate::free_if_empty() {
@@ -189,7 +189,8 @@ void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string&
   }
   if (mark.is_write)
     reply_waiter_.owner.handle_failed_write(std::string_view(output).substr(reply_begin));
-  if (mark.is_watched_block) reply_waiter_.owner.handle_failed_watched_block(output, reply_begin);
+  if (mark.kind != ReplyKind::kPlain)
+    reply_waiter_.owner.handle_failed_reply(mark.kind, output, reply_begin);
 }
 
 void ReplyGate::move_bytes(std::size_t end, std::string& output) {

@@ -14,6 +14,9 @@
 
 namespace keelkv::shard {
 
+// Names the requests that a client must not resend after a refusal.
+enum class ReplyKind : std::uint8_t { kPlain, kWatchedBlock, kTimedPop };
+
 class ReceiptSource;
 
 // No stock client resends a command after this error.
@@ -43,9 +46,9 @@ class ReplyGate {
     // The gate has replaced the reply of a write with the error `reply`.
     virtual void handle_failed_write(std::string_view /*reply*/) {}
     // `output` ends with such an error from `reply_begin` on, for a reply that was passed to
-    // mark_watched_block(). The owner may replace it.
-    virtual void handle_failed_watched_block(std::string& /*output*/, std::size_t /*reply_begin*/) {
-    }
+    // set_reply_kind(). The owner may replace it.
+    virtual void handle_failed_reply(ReplyKind /*kind*/, std::string& /*output*/,
+                                     std::size_t /*reply_begin*/) {}
   };
 
   // Takes the replies of a forwarded client, in order.
@@ -76,9 +79,9 @@ class ReplyGate {
   // Inserts `bytes` ahead of the last reply, which begins at `position` of the buffer. If that is
   // gated, they are held and replaced with it.
   void prepend_to_reply(std::size_t position, std::string_view bytes);
-  // The last reply, which begins at `position`, is that of an EXEC after WATCH. The owner may have
-  // replaced it with a shorter one.
-  void mark_watched_block(std::size_t position);
+  // The last reply, which begins at `position`, has `kind`. The owner may have replaced it with a
+  // shorter one.
+  void set_reply_kind(std::size_t position, ReplyKind kind);
 
   // Declares that all requests so far arrived in `round` or before. Their confirmation can then be
   // sent before they execute. An owner that calls this once must call it for every arrival.
@@ -115,7 +118,7 @@ class ReplyGate {
     ExecutionStamp stamp;
     std::optional<Slot> slot;
     bool is_write = false;
-    bool is_watched_block = false;
+    ReplyKind kind = ReplyKind::kPlain;
   };
 
   struct OwnerWaiter final : CommitTracker::Waiter {

@@ -176,7 +176,12 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (tracker_ && spec != nullptr) [[unlikely]] {
     tracker_->begin_request(*spec, arguments);
   }
-  if (!is_waiting()) has_checked_moves_ = has_move_check_ = false;
+  if (!is_waiting()) [[likely]] {
+    has_checked_moves_ = has_move_check_ = false;
+    if (spec != nullptr && spec->has_flag(commands::kBlocking)) [[unlikely]] {
+      begin_blocking_command(*spec, arguments);
+    }
+  }
   is_awaiting_lease_ = false;
   if (shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
       time_wait.has_arrival_time() && !is_waiting() &&

@@ -1,6 +1,7 @@
 #include "server/executor/request_lifecycle.h"
 
 #include "commands/command_error.h"
+#include "server/forwarding/blocking_timeout.h"
 
 namespace keelkv::server {
 
@@ -101,7 +102,8 @@ bool RequestLifecycle::record_write_error(std::string_view reply) {
   const std::string_view code = error.substr(0, error.find(' '));
   if (code == "UNCERTAIN") {
     publish_refusal_ = "ERR an earlier write of the pipeline may have failed; nothing was executed";
-  } else if (code == "MOVED" || code == "CLUSTERDOWN" || code == "READONLY" || code == "OOM") {
+  } else if (code == "MOVED" || code == "CLUSTERDOWN" || code == "READONLY" || code == "OOM" ||
+             code == "MIGRATING") {
     publish_refusal_ = error;  // A client that sends the write again then sends the message too.
   } else {
     return false;
@@ -152,13 +154,36 @@ void RequestLifecycle::finish_watched_block(std::size_t reply_begin) {
     get_reply().truncate(reply_begin);
     get_reply().write_null_array();
   }
-  get_output().get_gate().mark_watched_block(reply_begin);
+  get_output().get_gate().set_reply_kind(reply_begin, shard::ReplyKind::kWatchedBlock);
 }
 
-void RequestLifecycle::handle_failed_watched_block(std::string& output, std::size_t reply_begin) {
-  if (!is_retried_refusal(std::string_view(output).substr(reply_begin))) return;
+// On a site address, the gateway replaces the refusal.
+void RequestLifecycle::begin_blocking_command(const commands::CommandSpec& spec,
+                                              commands::Arguments arguments) {
+  is_timed_pop_ = !gateway_client_ && forwarded_client_ == nullptr &&
+                  find_command_queue() == nullptr && is_timed_pop(spec, arguments);
+  if (is_timed_pop_) pop_start_time_ = read_clock();
+}
+
+void RequestLifecycle::finish_timed_pop(std::size_t reply_begin) {
+  if (is_blocked()) return;
+  is_timed_pop_ = false;
+  shard::ReplyGate& gate = get_output().get_gate();
+  if (is_retried_refusal(get_reply().get_bytes_since(reply_begin)))
+    return handle_failed_reply(shard::ReplyKind::kTimedPop, gate.get_buffer(), reply_begin);
+  gate.set_reply_kind(reply_begin, shard::ReplyKind::kTimedPop);
+}
+
+void RequestLifecycle::handle_failed_reply(shard::ReplyKind kind, std::string& output,
+                                           std::size_t reply_begin) {
+  const bool is_pop = kind == shard::ReplyKind::kTimedPop;
+  if (!is_retried_refusal(std::string_view(output).substr(reply_begin)) ||
+      (is_pop && read_clock() - pop_start_time_ < kMaxRedirectedPopDelay)) {
+    return;
+  }
   output.resize(reply_begin);
-  resp::ReplyWriter(output, get_reply().get_protocol()).write_null_array();
+  resp::ReplyWriter writer(output, get_reply().get_protocol());
+  is_pop ? writer.write_error(kInterruptedPopError) : writer.write_null_array();
 }
 
 void RequestLifecycle::publish_messages(shard::Dependency dependency) {

@@ -152,6 +152,8 @@ class RequestLifecycle : public ClientEnvironment {
   }
   // Call this before each attempt of EXEC, which clears the watches.
   void begin_block();
+  // Call this before the first attempt of a blocking command.
+  void begin_blocking_command(const commands::CommandSpec& spec, commands::Arguments arguments);
   void finish_request(std::size_t reply_begin);
   void discard_muted_reply(std::size_t reply_begin);
 
@@ -176,7 +178,8 @@ class RequestLifecycle : public ClientEnvironment {
  private:
   // shard::ReplyGate::Owner
   void handle_failed_write(std::string_view reply) final { record_write_error(reply); }
-  void handle_failed_watched_block(std::string& output, std::size_t reply_begin) final;
+  void handle_failed_reply(shard::ReplyKind kind, std::string& output,
+                           std::size_t reply_begin) final;
 
   // Returns whether a null reply may replace a refusal of the open block. With a token, it would
   // state that the token is unused. A forwarded client's gateway replaces its refusals.
@@ -184,10 +187,13 @@ class RequestLifecycle : public ClientEnvironment {
   bool may_hide_refusal(std::string_view reply) const;
   [[gnu::cold]] void hide_refusal_of_queued_command(std::size_t reply_begin);
   void finish_watched_block(std::size_t reply_begin);
+  void finish_timed_pop(std::size_t reply_begin);
   [[gnu::cold]] void handle_error_reply(std::string_view reply);
   void wait_or_refuse(shard::Admission admission, std::optional<Slot> slot);
 
   std::uint64_t failed_input_end_ = 0;
+  MonotonicTime pop_start_time_;  // This is from the last request with `is_timed_pop_`.
+  bool is_timed_pop_ = false;
   // These two describe the current EXEC.
   bool is_watched_block_ = false;
   bool has_hidden_refusal_ = false;
@@ -209,6 +215,9 @@ inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
   }
   if (is_watched_block_) [[unlikely]] {
     finish_watched_block(reply_begin);
+  }
+  if (is_timed_pop_) [[unlikely]] {
+    finish_timed_pop(reply_begin);
   }
   if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
     discard_muted_reply(reply_begin);

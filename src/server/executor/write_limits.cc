@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commands/command_context.h"
 #include "commands/log_space.h"
 #include "server/executor/port_executor.h"
 
@@ -57,8 +58,10 @@ std::optional<std::string_view> find_script_refusal(const WriteLimits& limits,
                                                     const AtomicRequest& request,
                                                     const store::Transaction& transaction,
                                                     std::string_view reply) {
-  if (!transaction.has_refused_write() || (!request.is_block() && !reply.starts_with("-OOM ")))
+  const bool reports_refusal = reply.starts_with("-OOM ") || reply.starts_with("-MIGRATING ");
+  if (!transaction.has_refused_write() || (!request.is_block() && !reports_refusal))
     return std::nullopt;
+  if (transaction.is_migrating()) return commands::kMigratingError;
   return limits.space_level == SpaceLevel::kAvailable ? kOutOfMemoryError
                                                       : commands::kLogSpaceError;
 }

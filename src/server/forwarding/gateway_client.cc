@@ -106,9 +106,10 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
   request->has_tracked_script = is_tracked_script(spec);
   if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
     request->may_block = true;
+    request->is_timed_pop = is_timed_pop(spec, arguments);
     request->slot = *slot;
     if (std::exchange(last_blocking_sequence_, get_next_sequence() - 1) < first_sequence_)
-      timeout_start_time_ = client_.read_clock();
+      timeout_start_time_ = blocking_start_time_ = client_.read_clock();
     if (UnresolvedRead::has_unresolved_id(spec, arguments)) {
       unresolved_reads_.try_emplace(get_next_sequence() - 1, spec, arguments,
                                     client_.get_port_executor().find_shard(),
@@ -460,19 +461,37 @@ void GatewayClient::deduct_elapsed_time() {
   if (!has_blocking_request()) return;
   std::size_t index = 0;
   while (!requests_[index].may_block) ++index;
-  const Request& request = requests_[index];
+  Request& request = requests_[index];
+  if (request.is_probe) return;
   const std::string_view bytes(request_bytes_.data() + (request.offset - requests_[0].offset),
                                request.byte_count);
   const std::string_view prefix = bytes.starts_with(kUnwatchRequest) ? kUnwatchRequest : "";
   const PortExecutor& port = client_.get_port_executor();
   const auto elapsed_time =
       std::chrono::floor<std::chrono::milliseconds>(port.read_clock() - timeout_start_time_);
-  if (auto command =
-          reduce_blocking_timeout(port.get_context().commands, bytes.substr(prefix.size()),
-                                  elapsed_time, port.find_shard()->read_unix_time())) {
-    timeout_start_time_ += elapsed_time;
-    replace_request(first_sequence_ + index, command->insert(0, prefix));
+  const commands::CommandTable& table = port.get_context().commands;
+  auto command = make_probe_if_overdue(table, bytes.substr(prefix.size()), elapsed_time);
+  request.is_probe = command.has_value();
+  if (!command) {
+    command = reduce_blocking_timeout(table, bytes.substr(prefix.size()), elapsed_time,
+                                      port.find_shard()->read_unix_time());
   }
+  if (!command) return;
+  timeout_start_time_ += elapsed_time;
+  replace_request(first_sequence_ + index, command->insert(0, prefix));
+}
+
+std::string GatewayClient::make_late_pop_reply(std::string_view reply) const {
+  std::string late_reply;
+  resp::ReplyWriter writer(late_reply, client_.get_reply().get_protocol());
+  if (requests_[0].is_probe && reply == ":0\r\n") {
+    writer.write_null_array();
+  } else if (is_retried_refusal(reply)
+                 ? client_.read_clock() - blocking_start_time_ >= kMaxRedirectedPopDelay
+                 : requests_[0].is_probe) {
+    writer.write_error(kInterruptedPopError);
+  }
+  return late_reply;
 }
 
 void GatewayClient::replace_request(SequenceNumber sequence, std::string_view bytes) {
@@ -584,6 +603,10 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
     has_unknown_writes = request.may_write;
     client_.find_tracker()->send_invalidation(std::nullopt);
   }
+  if (request.is_timed_pop) [[unlikely]] {
+    if (std::string late_reply = make_late_pop_reply(reply); !late_reply.empty())
+      reply = refusal = std::move(late_reply);
+  }
   if (ClientTracker* tracker = client_.find_tracker()) [[unlikely]] {
     tracker->begin_forwarded_reply(client_.get_reply().get_position() - moved_bytes,
                                    reply.starts_with('-'), has_unknown_writes);
@@ -612,7 +635,7 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
   }
   if (request.may_block) [[unlikely]] {
     unresolved_reads_.erase(first_sequence_);
-    timeout_start_time_ = client_.read_clock();
+    timeout_start_time_ = blocking_start_time_ = client_.read_clock();
   }
   sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
   request_bytes_.remove_prefix(request.byte_count);

@@ -122,6 +122,8 @@ class GatewayClient {
     Slot slot = 0;  // This is set only if `may_block` is.
     bool may_write = false;
     bool may_block = false;
+    bool is_timed_pop = false;
+    bool is_probe = false;  // The bytes are those of make_probe_if_overdue().
     bool is_repeatable_read = false;
     bool is_muted = false;
     bool follows_watch = false;
@@ -165,6 +167,8 @@ class GatewayClient {
   void handle_blocking(const Item& item);
   void resolve_interrupted_read();
   void deduct_elapsed_time();
+  // Returns the reply that replaces `reply` to the oldest request, a timed pop, or an empty one.
+  std::string make_late_pop_reply(std::string_view reply) const;
   void replace_request(SequenceNumber sequence, std::string_view bytes);
   void handle_reply(const Item& item);
   // Returns false if `following_bytes` violates the protocol.
@@ -202,6 +206,7 @@ class GatewayClient {
   SequenceNumber last_blocking_sequence_ = 0;  // This is the newest request with `may_block`.
   // The timeout in the bytes of the oldest request with `may_block` counts from this time.
   MonotonicTime timeout_start_time_;
+  MonotonicTime blocking_start_time_;  // Its original timeout counts from this time.
   SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
   // These two are from the last unblock(), and apply to each resend of that request too.
   SequenceNumber unblocked_sequence_ = 0;

@@ -1,4 +1,4 @@
-"""GLIDE resends a blocking pop with its whole timeout after MOVED, and discards the element.
+"""GLIDE must not resend a blocking pop with its whole timeout, and then discard the element.
 
 1. GLIDE sends `BLPOP jobs 3` to a direct address.
 2. After 2 s, the shard is handed over. The control leaves that out.
@@ -10,8 +10,6 @@ import time
 from regression.clients.stock_clients import BlockingConsumer
 from regression.scenario import IS_CONTROL, HealthyCluster, Router, run_keelkv, run_main
 
-KNOWN_ISSUE = "redirected blocking pop loses element"
-IS_RACE_DEPENDENT = True
 
 
 def main():
