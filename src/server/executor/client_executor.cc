@@ -1,6 +1,5 @@
 #include "server/executor/client_executor.h"
 
-#include "base/injection.h"
 #include "commands/command_error.h"
 #include "commands/log_space.h"
 #include "server/fan_out_registry.h"
@@ -250,6 +249,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
       // The pause has its own deadline, which an operator has chosen.
       wait_limit_.reset();
       record_move_check();
+      awaits_only_moves_ = false;
       state_.enter_state(kWaiting);
       return false;
     }
@@ -326,15 +326,26 @@ bool ClientExecutor::require_known_moves(const CommandSpec& spec, Arguments argu
     return false;
   }
   if (scope.has_keyless_script) script_move_id_ = move_check_.known_move_id;
-  const std::optional<shard::MoveId> move_id = find_last_move_id(get_port_executor());
-  const bool is_checked =
-      scope.changes_code || (!scope.keyspace_command.empty() && !scope.continues_scan);
-  if (!is_checked || !accepted_move_id_ || move_id <= accepted_move_id_ ||
-      reach_injection_point("bug_check_moves_only_at_arrival")) {
-    return true;
-  }
-  report_missed_move(*move_id);
+  if (!has_missed_move(scope)) return true;
+  report_missed_move(*find_last_move_id(get_port_executor()));
   return reject_request(&spec, kMissedMoveError);
+}
+
+// A move that has frozen its slots has waited for the clients that know both of its shards. Code
+// reaches each known shard in any order.
+bool ClientExecutor::has_missed_move(const ShardScope& scope) {
+  const PortExecutor& port = get_port_executor();
+  const std::optional<shard::MoveId> move_id = find_last_move_id(port);
+  if (!move_id || !move_check_.last_move_id) return false;
+  const bool has_moved = *move_id > *std::exchange(move_check_.last_move_id, move_id);
+  const bool was_awaited = awaits_only_moves_;
+  awaits_only_moves_ &= port.get_role() != shard::Role::kPrimary ||
+                        !get_shard().get_slot_ownership().is_admitted({}, /*is_write=*/false);
+  if (!has_moved) return false;
+  const bool has_new_shard = get_listed_shard_count_and_last_id(port.get_topology()).second >
+                             move_check_.last_listed_shard_id;
+  if (scope.keyspace_command.empty()) return scope.changes_code && has_new_shard;
+  return !scope.continues_scan && (has_new_shard || !was_awaited);
 }
 
 void ClientExecutor::record_move_check() {
@@ -344,9 +355,7 @@ void ClientExecutor::record_move_check() {
                     ? forwarded_client_->get_move_check()
                     : MoveCheck{find_last_move_id(port), known_move_id_,
                                 get_listed_shard_count_and_last_id(port.get_topology()).second};
-  accepted_move_id_ = port.get_role() == shard::Role::kLoading
-                          ? move_check_.last_move_id
-                          : find_accepted_move_id(move_check_, get_shard().get_slot_ownership());
+  awaits_only_moves_ = move_check_.last_move_id == find_last_move_id(port);
 }
 
 void ClientExecutor::report_missed_move(shard::MoveId last_move_id) {

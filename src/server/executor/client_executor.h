@@ -71,6 +71,8 @@ class ClientExecutor : public RequestRunner {
   bool require_known_moves(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Checks the moves before the arrival. It may start PortExecutor::confirm_fan_out().
   bool require_reported_moves(const commands::CommandSpec& spec, const ShardScope& scope);
+  // Checks the moves since the previous attempt, or else since the arrival.
+  bool has_missed_move(const ShardScope& scope);
   // Only the first call for a request has an effect.
   void record_move_check();
   void report_missed_move(shard::MoveId last_move_id);
@@ -93,7 +95,7 @@ class ClientExecutor : public RequestRunner {
   bool has_checked_moves_ = false;
   bool has_move_check_ = false;
   MoveCheck move_check_;
-  std::optional<shard::MoveId> accepted_move_id_;
+  bool awaits_only_moves_ = false;  // Each attempt has found a freeze or no primary.
 };
 
 inline constexpr std::string_view kCrossSlotError =

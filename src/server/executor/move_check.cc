@@ -58,14 +58,4 @@ ShardScope find_shard_scope(const commands::CommandTable& table, const CommandSp
   return scope;
 }
 
-std::optional<shard::MoveId> find_accepted_move_id(const MoveCheck& check,
-                                                   const shard::SlotOwnership& slots) {
-  const shard::SlotState& state = slots.get_state();
-  if (check.last_move_id != state.finished.attempt.move_id || slots.is_admitted({}, false))
-    return check.last_move_id;
-  const std::optional<shard::SlotTransfer>& move = state.frozen ? state.frozen : state.importing;
-  return move && move->peer_shard <= check.last_listed_shard_id ? move->attempt.move_id
-                                                                : check.last_move_id;
-}
-
 }  // namespace keelkv::server

@@ -46,9 +46,4 @@ struct ShardScope {
 ShardScope find_shard_scope(const commands::CommandTable& table, const commands::CommandSpec& spec,
                             commands::Arguments arguments, const CommandQueue* queue);
 
-// Returns the newest move after which a request that arrives now with `check` may execute. That
-// includes a move in its freeze, which has waited for clients that know both of its shards.
-std::optional<shard::MoveId> find_accepted_move_id(const MoveCheck& check,
-                                                   const shard::SlotOwnership& slots);
-
 }  // namespace keelkv::server
