@@ -87,6 +87,10 @@ bool User::apply_keyword_rule(std::string_view keyword) {
     set_all_commands(true);
   } else if (keyword == "nocommands" || keyword == "-@all") {
     set_all_commands(false);
+  } else if (keyword == "requiretoken" || keyword == "optionaltoken") {
+    requires_token_ = keyword == "requiretoken";
+  } else if (keyword == "requirewatch" || keyword == "optionalwatch") {
+    requires_watch_ = keyword == "requirewatch";
   } else if (keyword == "reset") {
     id_ = std::exchange(*this, User(name_, *table_)).id_;
   } else {
@@ -176,9 +180,16 @@ void User::set_all_commands(bool is_allowed) {
   command_rules_ = {is_allowed ? "+@all" : "-@all"};
 }
 
+std::vector<std::string> User::list_flags() const {
+  std::vector<std::string> flags = {is_enabled_ ? "on" : "off"};
+  if (accepts_any_password_) flags.emplace_back("nopass");
+  if (requires_token_) flags.emplace_back("requiretoken");
+  if (requires_watch_) flags.emplace_back("requirewatch");
+  return flags;
+}
+
 std::string User::describe_rules() const {
-  std::vector<std::string> rules = {is_enabled_ ? "on" : "off"};
-  if (accepts_any_password_) rules.emplace_back("nopass");
+  std::vector<std::string> rules = list_flags();
   for (const std::string& hash : password_hashes_) rules.push_back('#' + hash);
   if (!key_patterns_.empty()) rules.push_back(describe_key_rules());
   rules.push_back(channel_patterns_.empty() ? "resetchannels" : describe_channel_rules());

@@ -54,6 +54,14 @@ class User {
 
   bool may_run(const commands::CommandSpec& spec) const { return allowed_commands_[spec.index]; }
 
+  // These two guard against clients that resend a write, or that lose a WATCH. The executor
+  // enforces them, because they concern a whole transaction.
+  bool requires_token() const { return requires_token_; }
+  bool requires_watch() const { return requires_watch_; }
+  bool has_write_requirement() const { return requires_token_ || requires_watch_; }
+  // Returns the rules that ACL GETUSER lists as flags.
+  std::vector<std::string> list_flags() const;
+
   // `arguments` satisfy the arity of `spec`.
   std::optional<Denial> check_request(const commands::CommandSpec& spec,
                                       commands::Arguments arguments) const;
@@ -89,6 +97,8 @@ class User {
   bool is_enabled_ = false;
   bool accepts_any_password_ = false;
   bool is_unrestricted_ = false;
+  bool requires_token_ = false;
+  bool requires_watch_ = false;
   std::set<std::string> password_hashes_;  // This is SHA-256, in lowercase hexadecimal.
   std::vector<KeyPattern> key_patterns_;   // describe_key_rules() omits the duplicates.
   std::set<std::string, std::less<>> channel_patterns_;

@@ -29,9 +29,9 @@ void execute_getuser(Session& session, Arguments arguments, ReplyWriter& reply) 
   }
   reply.write_map_header(6);
   reply.write_bulk_string("flags");
-  reply.write_set_header(user->accepts_any_password() ? 2 : 1);
-  reply.write_bulk_string(user->is_enabled() ? "on" : "off");
-  if (user->accepts_any_password()) reply.write_bulk_string("nopass");
+  const std::vector<std::string> flags = user->list_flags();
+  reply.write_set_header(flags.size());
+  for (const std::string& flag : flags) reply.write_bulk_string(flag);
   reply.write_bulk_string("passwords");
   reply.write_bulk_string_array(user->get_password_hashes());
   write_field(reply, "commands", user->describe_command_rules());

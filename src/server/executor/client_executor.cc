@@ -237,7 +237,8 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     if (spec.has_flag(kExecutesQueue)) begin_block();
     if (!require_current_users(spec, arguments)) return false;
   }
-  if (get_user() == nullptr || !get_user()->is_unrestricted() || has_subscriptions()) [[unlikely]] {
+  if (get_user() == nullptr || !get_user()->is_unrestricted() ||
+      get_user()->has_write_requirement() || has_subscriptions()) [[unlikely]] {
     if (const auto error = check_client_state(spec, arguments)) {
       return reject_request(&spec, *error);
     }
@@ -474,6 +475,32 @@ std::optional<std::string> ClientExecutor::check_client_state(const CommandSpec&
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are "
         "allowed in this context",
         spec.name);
+  }
+  return get_user() == nullptr ? std::nullopt : check_write_requirements(spec);
+}
+
+// Clients send commands without keys, such as SCRIPT LOAD, by themselves. A gateway checks its own
+// clients, because the primary has lost their watches after a change of stream.
+std::optional<std::string> ClientExecutor::check_write_requirements(const CommandSpec& spec) {
+  const CommandQueue* const queue = find_command_queue();
+  if (!get_user()->has_write_requirement() || forwarded_client_ != nullptr ||
+      (queue != nullptr && (!spec.has_flag(kExecutesQueue) || queue->has_rejected_command))) {
+    return std::nullopt;
+  }
+  const auto writes_keys = [](const CommandSpec& command) {
+    return command.handler != nullptr && command.has_keys() && command.may_write();
+  };
+  if (queue == nullptr ? !writes_keys(spec)
+                       : std::ranges::none_of(queue->commands, [&](const QueuedCommand& command) {
+                           return writes_keys(*command.spec);
+                         })) {
+    return std::nullopt;
+  }
+  if (get_user()->requires_token() && (queue == nullptr || (queue->flags & kHasToken) == 0))
+    return fmt::format("NOPERM User {} must send each write with IDEMPOTENT", get_user_name());
+  if (get_user()->requires_watch() && queue != nullptr && get_watches().is_empty()) {
+    return fmt::format("NOPERM User {} must send WATCH on the connection of each transaction",
+                       get_user_name());
   }
   return std::nullopt;
 }

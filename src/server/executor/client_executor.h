@@ -66,6 +66,7 @@ class ClientExecutor : public RequestRunner {
   bool require_valid_lease(const commands::CommandSpec& spec, std::optional<Slot> slot);
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
+  std::optional<std::string> check_write_requirements(const commands::CommandSpec& spec);
   // Returns false if the request covers the whole shard and the client may have missed a change of
   // its slots, before or after the request's arrival. The request is then refused, or waits.
   bool require_known_moves(const commands::CommandSpec& spec, commands::Arguments arguments);

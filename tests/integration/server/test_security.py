@@ -101,3 +101,37 @@ def test_tls_serves_clients_and_reloads_its_certificate(start_cluster, tmp_path)
         os.kill(cluster.get_node(primary["node"])["pid"], signal.SIGHUP)
         wait_until(lambda: read_serial_number() != first_serial_number, "the node reloads")
         assert client.execute("SET", "key", "x" * 100_000) == "OK"
+
+
+def connect_with_flag(connect, client, flag):
+    client.execute("ACL", "SETUSER", flag, "on", ">secret", "allkeys", "+@all", flag)
+    assert flag in client.execute("ACL", "GETUSER", flag)[1]
+    connection = connect()
+    connection.execute("AUTH", flag, "secret")
+    return connection
+
+
+def test_requiretoken_refuses_writes_without_a_token(connect, client, tag):
+    player = connect_with_flag(connect, client, "requiretoken")
+    key = f"{tag}gold"
+    script = ("EVAL", "return redis.call('INCR', KEYS[1])", 1, key)
+    assert {reply.code for reply in player.execute_pipeline([("INCR", key), script])} == {"NOPERM"}
+    assert player.execute_pipeline([("MULTI",), ("INCR", key), ("EXEC",)])[-1].code == "EXECABORT"
+    assert player.execute_pipeline([("MULTI",), ("GET", key), ("EXEC",)])[-1] == [None]
+    assert player.execute("IDEMPOTENT", f"{tag}first", *script) == 1
+    block = [("MULTI",), ("IDEMPOTENT", f"{tag}second"), ("INCR", key), ("EXEC",)]
+    assert player.execute_pipeline(block)[-1] == ["OK", 2]
+    client.execute("ACL", "SETUSER", "requiretoken", "optionaltoken")
+    assert player.execute("INCR", key) == 3
+
+
+def test_requirewatch_aborts_a_writing_transaction_without_a_watch(connect, client, tag):
+    player = connect_with_flag(connect, client, "requirewatch")
+    key = f"{tag}gold"
+    block = [("MULTI",), ("INCR", key), ("EXEC",)]
+    assert player.execute_pipeline(block)[-1].code == "EXECABORT"
+    assert player.execute_pipeline([("MULTI",), ("GET", key), ("EXEC",)])[-1] == [None]
+    assert player.execute_pipeline([("WATCH", key), *block])[-1] == [1]
+    assert player.execute("INCR", key) == 2
+    client.execute("ACL", "SETUSER", "requirewatch", "optionalwatch")
+    assert player.execute_pipeline(block)[-1] == [3]
