@@ -33,7 +33,7 @@ from history.registers import DEFAULT_TYPE_NAMES, EXPIRY_MS, REGISTER_TYPES, Com
 
 # The errors that docs/developers/clients.md allows. Any other, even ASK or TRYAGAIN, is a
 # violation.
-REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT"}
+REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT", "UNBLOCKED"}
 UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
 # A key is replaced after this many answered operations, which bounds the search per key.
 OPERATIONS_PER_KEY = 300

@@ -35,6 +35,7 @@ Command make_script(const CommandGenerator& generator, const std::vector<Command
 Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservations) {
   constexpr std::array kRefusals{"MOVED ",
                                  "CLUSTERDOWN ",
+                                 "UNBLOCKED ",
                                  "LOADING ",
                                  "EXECABORT ",
                                  "disks of the log nodes are full",
