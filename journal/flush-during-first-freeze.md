@@ -15,7 +15,6 @@ A new shard is listed 0.5 s before its first freeze, so this also covers a gatew
 
 **Cost.** An older connection can get its error 0.5 s before the first move, and then again after it.
 
-**What remains.** A gateway whose topology lags by more than 0.5 s, or a forwarded request that waits for that long for another reason, is not covered. Neither has been reproduced.
-A script that calls `DBSIZE` or `FLUSHALL` is not checked at all, like a command on a new connection.
+**What remained** is fixed in [a later entry](keyless-command-waits-during-move.md): other waits, a lagging gateway, tokens and scripts.
 
 **Tests.** `topology/flushall_during_freeze_leaves_moved_keys` and `topology/queued_flushall_leaves_moved_keys`.

@@ -14,13 +14,27 @@ That needs no new message, so it works with a primary of 0.3.0. It happens after
 
 **Cost.** `MONITOR` and `SLOWLOG` on the primary show the reduced timeout. After a change of stream, the timeout of a command includes the time that it has waited behind nonblocking requests of its pipeline.
 
+## A redirected pop
+
+A blocked pop got `MOVED`, and GLIDE resent it with its whole timeout under its first deadline. A null reply instead would claim that the timeout has passed, so this was first left open.
+But all stock clients pass `UNBLOCKED` to the application without a resend. A pop with a timeout that leaves its element only in its reply now gets that error in place of `MOVED` or `CLUSTERDOWN`, once it has waited for 250 ms.
+The next pop is redirected at once, so the client still learns the topology.
+
+The delay keeps planned moves free of errors for consumers that poll: `topology/copy_move_closes_blocked_client` uses `BLPOP key 0.2`. It is half of the 0.5 s that GLIDE allows.
+ioredis's optional `blockingTimeout` allows 0.1 s, and so keeps a window of up to 0.15 s.
+
+**Tests.** `clients/redirected_blocking_pop_loses_element` and `clients/resharding_restarts_timeout_of_pop`. **Cost.** One error for each waiting pop in a slot move, in a move of its gateway, and in a handover on a direct address.
+
+## A pop that is overdue after a failover
+
+A gateway sent such a pop with 1 ms, and it could take an element after the client's deadline. A null reply from the gateway would be [wrong](blocked-timeout-on-deposed-primary.md) if the key has an element.
+So the gateway can send `EXISTS` in its place, and answers null if no key exists and `UNBLOCKED` otherwise.
+
+As the default, this failed all 4 tests of `test_site_sessions.py` about a failed route, whose pipelines have `BLPOP queue 0.005` and must get no error. It breaks the guarantee that one failure in another site causes no error,
+for every client with a timeout below the failover's duration, including those that would have used the element. It also only narrows the loss, because the same outage can delay the reply of a pop that has executed.
+It is therefore the user flag `nolatepops`. `clients/overdue_blocking_pop_takes_element` tests it.
+
 ## What remains
 
-The server does not know whether a client has a deadline of its own. The alternatives below were rejected by reasoning, and not built.
-
-| Case | Rejected alternative | Expected failure |
-|---|---|---|
-| A blocked pop gets `MOVED`, and the client resends it with its whole timeout under its first deadline. The tester saw that in a handover on a direct address, and in a resharding on a site address. | A null reply instead of `MOVED` would claim that the timeout has passed, also for a timeout of 0. Valkey redirects blocked clients too. | `clients/redirected_blocking_pop_loses_element` |
-| An outage lasts beyond the client's deadline. The primary has popped an element whose reply is late, or the overdue pop is sent with 1 ms and finds one. The tester lost 24 elements in 15 faults with `BLPOP key 0.3`, before the fix. | Nothing can help a pop that has executed. For one that has not, a null reply from the gateway would be [wrong](blocked-timeout-on-deposed-primary.md) if the key has an element. `CLUSTERDOWN` would make another site's failure an error for every client with a short timeout, and cluster clients resend after it with the whole timeout. | `clients/late_blocking_pop_loses_element` |
-
-`BLMOVE` and `XREADGROUP` without `NOACK` keep the element on the server in both cases.
+RESP has no acknowledgement of a reply, so nothing can help a pop that has executed: `clients/late_blocking_pop_loses_element` is an expected failure. The tester lost 24 elements in 15 faults with `BLPOP key 0.3`, before any of these fixes.
+`BLMOVE` and `XREADGROUP` without `NOACK` keep the element on the server.

@@ -73,10 +73,11 @@ Result<Entries> set_user(const UserCodec& codec, const control::ClusterMap& map,
     return make_error(ErrorCode::kInvalidArgument, "Error in ACL SETUSER modifier '{:.128}': {}",
                       rule.starts_with('!') ? "<" : rule, status.error().message);
   }
-  if (user->has_write_requirement() && map.get_version() < ClusterVersion::k4) {
+  if ((user->has_write_requirement() || user->refuses_late_pops()) &&
+      map.get_version() < ClusterVersion::k4) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "The previous release does not know 'requiretoken' and 'requirewatch'; run "
-                      "`keelkv cluster finalize-upgrade` first");
+                      "The previous release does not know 'requiretoken', 'requirewatch' and "
+                      "'nolatepops'; run `keelkv cluster finalize-upgrade` first");
   }
   if (const std::size_t size = user->describe_rules().size(); size > kMaxUserRuleBytes) {
     return make_error(ErrorCode::kInvalidArgument, "the user's rules of {} bytes exceed {} bytes",

@@ -91,6 +91,8 @@ bool User::apply_keyword_rule(std::string_view keyword) {
     requires_token_ = keyword == "requiretoken";
   } else if (keyword == "requirewatch" || keyword == "optionalwatch") {
     requires_watch_ = keyword == "requirewatch";
+  } else if (keyword == "nolatepops" || keyword == "latepops") {
+    refuses_late_pops_ = keyword == "nolatepops";
   } else if (keyword == "reset") {
     id_ = std::exchange(*this, User(name_, *table_)).id_;
   } else {
@@ -185,6 +187,7 @@ std::vector<std::string> User::list_flags() const {
   if (accepts_any_password_) flags.emplace_back("nopass");
   if (requires_token_) flags.emplace_back("requiretoken");
   if (requires_watch_) flags.emplace_back("requirewatch");
+  if (refuses_late_pops_) flags.emplace_back("nolatepops");
   return flags;
 }
 

@@ -59,6 +59,10 @@ class User {
   bool requires_token() const { return requires_token_; }
   bool requires_watch() const { return requires_watch_; }
   bool has_write_requirement() const { return requires_token_ || requires_watch_; }
+  // A gateway then sends no pop whose timeout has passed during a failover, because a client with
+  // its own deadline would discard the element. It is off by default, because it turns another
+  // site's failure into an error. See journal/restarted-blocking-timeout.md.
+  bool refuses_late_pops() const { return refuses_late_pops_; }
   // Returns the rules that ACL GETUSER lists as flags.
   std::vector<std::string> list_flags() const;
 
@@ -99,6 +103,7 @@ class User {
   bool is_unrestricted_ = false;
   bool requires_token_ = false;
   bool requires_watch_ = false;
+  bool refuses_late_pops_ = false;
   std::set<std::string> password_hashes_;  // This is SHA-256, in lowercase hexadecimal.
   std::vector<KeyPattern> key_patterns_;   // describe_key_rules() omits the duplicates.
   std::set<std::string, std::less<>> channel_patterns_;

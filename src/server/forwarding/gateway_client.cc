@@ -470,7 +470,9 @@ void GatewayClient::deduct_elapsed_time() {
   const auto elapsed_time =
       std::chrono::floor<std::chrono::milliseconds>(port.read_clock() - timeout_start_time_);
   const commands::CommandTable& table = port.get_context().commands;
-  auto command = make_probe_if_overdue(table, bytes.substr(prefix.size()), elapsed_time);
+  std::optional<std::string> command;
+  if (client_.get_user() != nullptr && client_.get_user()->refuses_late_pops())
+    command = make_probe_if_overdue(table, bytes.substr(prefix.size()), elapsed_time);
   request.is_probe = command.has_value();
   if (!command) {
     command = reduce_blocking_timeout(table, bytes.substr(prefix.size()), elapsed_time,

@@ -1,4 +1,4 @@
-"""A gateway does not send a pop whose timeout has passed during a failover.
+"""With `nolatepops`, a gateway does not send a pop whose timeout has passed during a failover.
 
 1. The primary in site a is paused. The control leaves that out.
 2. Clients of site b send `BLPOP key 0.1` for a list with an element, and for an empty one.
@@ -23,6 +23,7 @@ def main():
         hand_over_shard(cluster, "data-a1")
         address = get_site_address(cluster, "b")
         consumer, idle_consumer = Connection(address, 30), Connection(address, 30)
+        check_reply(consumer.call("ACL", "SETUSER", "default", "nolatepops"), "OK")
         check_reply(consumer.call("RPUSH", "jobs", "job"), 1)
         if not IS_CONTROL:
             send_signal(cluster, "data-a1", signal.SIGSTOP)
