@@ -280,8 +280,8 @@ void ClientPort::close_idle_sessions(MonotonicTime now) {
   for (const auto& [id, session] : sessions_) {
     if (session->measure_idle_time(now) > get_settings().idle_timeout && session->can_execute() &&
         !session->has_forwarded_request() && !session->is_waiting() && !session->is_monitor() &&
-        session->get_output().get_gate().is_empty() &&
-        !session->has_subscriptions() && !get_pause().is_active()) {
+        session->get_output().get_gate().is_empty() && !session->has_subscriptions() &&
+        !get_pause().is_active()) {
       session->close_after_input();
     }
   }

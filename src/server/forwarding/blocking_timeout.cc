@@ -50,7 +50,8 @@ std::optional<Timeout> find_timeout(const CommandSpec& spec, Arguments arguments
     const std::int64_t timeout_ms =
         is_stream_read(spec) ? commands::parse_timeout_milliseconds(arguments[*index], now_ms)
                              : commands::parse_timeout_seconds(arguments[*index], now_ms);
-    return timeout_ms == 0 ? std::nullopt : std::optional(Timeout{*index, std::chrono::milliseconds(timeout_ms)});
+    return timeout_ms == 0 ? std::nullopt
+                           : std::optional(Timeout{*index, std::chrono::milliseconds(timeout_ms)});
   } catch (const commands::CommandError&) {
     return std::nullopt;  // The primary replies with this error.
   }

@@ -206,7 +206,7 @@ class GatewayClient {
   SequenceNumber last_blocking_sequence_ = 0;  // This is the newest request with `may_block`.
   // The timeout in the bytes of the oldest request with `may_block` counts from this time.
   MonotonicTime timeout_start_time_;
-  MonotonicTime blocking_start_time_;  // Its original timeout counts from this time.
+  MonotonicTime blocking_start_time_;     // Its original timeout counts from this time.
   SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
   // These two are from the last unblock(), and apply to each resend of that request too.
   SequenceNumber unblocked_sequence_ = 0;

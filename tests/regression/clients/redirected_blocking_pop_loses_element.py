@@ -11,7 +11,6 @@ from regression.clients.stock_clients import BlockingConsumer
 from regression.scenario import IS_CONTROL, HealthyCluster, Router, run_keelkv, run_main
 
 
-
 def main():
     with HealthyCluster(1, "--workers", 1) as cluster:
         producer = Router(cluster.get_addresses())

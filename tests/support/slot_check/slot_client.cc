@@ -33,12 +33,9 @@ Command make_script(const CommandGenerator& generator, const std::vector<Command
 
 // Any other error is the result of executing the request, and the model must give it too.
 Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservations) {
-  constexpr std::array kRefusals{"MOVED ",
-                                 "CLUSTERDOWN ",
-                                 "UNBLOCKED ",
-                                 "LOADING ",
-                                 "EXECABORT ",
-                                 "disks of the log nodes are full",
+  constexpr std::array kRefusals{"MOVED ",           "CLUSTERDOWN ",
+                                 "UNBLOCKED ",       "LOADING ",
+                                 "EXECABORT ",       "disks of the log nodes are full",
                                  "its writes undone"};
   constexpr std::array kReservationRefusals{"disks of the log nodes have no room",
                                             "would exceed 'maxmemory'",
