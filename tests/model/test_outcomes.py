@@ -1,0 +1,71 @@
+"""Checks spec/outcomes.pml exhaustively, and that each of its deliberate bugs violates it."""
+
+import re
+
+import pytest
+
+from model.test_model import MODEL_PATH, assert_search_found_no_error, run_spin
+
+OUTCOME_MODEL_PATH = MODEL_PATH.with_name("outcomes.pml")
+DEFAULT_COUNTS = dict(
+    requests=2, generations=2, attempts=1, moves=0, failovers=0, expiries=0, timeouts=0
+)
+
+
+def format_definitions(*switches, **counts):
+    pairs = [f"{name.upper()}={count}" for name, count in (DEFAULT_COUNTS | counts).items()]
+    return " ".join([*pairs, *switches])
+
+
+FAILOVER = format_definitions(failovers=1)
+MOVES = format_definitions(moves=2, timeouts=1)
+EXPIRY = format_definitions(moves=1, expiries=1)
+REFUSALS = format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", timeouts=1)
+FOUR_PATHS = format_definitions(requests=1, attempts=2, timeouts=1)
+DEFINITIONS_BY_BUG = {
+    "BUG_ACCEPT_OLDER_PATH": FAILOVER,
+    "BUG_CARRY_NO_REPLY": FAILOVER,
+    "BUG_KEEP_STREAM_ACROSS_TERMS": FAILOVER,
+    "BUG_REPLY_BEFORE_FENCE_COMMITS": FAILOVER,
+    "BUG_CONTINUE_AFTER_REDIRECT": MOVES,
+    "BUG_MOVE_WITHOUT_FENCE": MOVES,
+    "BUG_MOVE_WITHOUT_RECEIPTS": MOVES,
+    "BUG_TIME_OUT_ON_SAME_PATH": MOVES,
+    "BUG_EXPIRE_WITHOUT_HORIZON": EXPIRY,
+    "BUG_FENCE_WITHOUT_STAMP": EXPIRY,
+    "BUG_FORGET_FLOOR": EXPIRY,
+    "BUG_MOVE_WITHOUT_HORIZON": EXPIRY,
+    "BUG_REFUSE_EXPIRED_RESEND": EXPIRY,
+    "BUG_EXECUTE_BEFORE_LOGGED_REQUEST": REFUSALS,
+    "BUG_REFUSE_RESEND_IN_ENDPOINT": REFUSALS,
+    "BUG_SEND_BEHIND_UNSTORED_REPLY": REFUSALS,
+    "BUG_ACKNOWLEDGE_WITHOUT_FENCE": FOUR_PATHS,
+}
+LARGE_SEARCHES = [
+    format_definitions(
+        "TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", requests=3, failovers=1, timeouts=1
+    ),
+    format_definitions("TOTAL_ORDER", "DENIALS", moves=1, failovers=1, expiries=1, timeouts=1),
+    format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", attempts=2, timeouts=1),
+    format_definitions("DENIALS", generations=3, expiries=1, timeouts=1),
+    format_definitions(requests=1, attempts=2, moves=1, expiries=1, timeouts=1),
+    format_definitions(requests=3, failovers=1),
+]
+
+
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        *sorted(set(DEFINITIONS_BY_BUG.values())),
+        format_definitions(generations=1, attempts=2, moves=1, failovers=1),
+        *(pytest.param(definitions, marks=pytest.mark.soak) for definitions in LARGE_SEARCHES),
+    ],
+)
+def test_requests_apply_at_most_once_and_in_order(definitions, tmp_path):
+    assert_search_found_no_error(run_spin(definitions, tmp_path, OUTCOME_MODEL_PATH))
+
+
+@pytest.mark.parametrize("bug", sorted(set(re.findall(r"BUG_\w+", OUTCOME_MODEL_PATH.read_text()))))
+def test_deliberate_bug_violates_an_assertion(bug, tmp_path):
+    report = run_spin(f"{DEFINITIONS_BY_BUG[bug]} {bug}", tmp_path, OUTCOME_MODEL_PATH)
+    assert "pan:1: assertion violated" in report, report
