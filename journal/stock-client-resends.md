@@ -42,7 +42,8 @@ The guarantees say that no client gets `TRYAGAIN`, and that a request without a 
 So no redis-py program could ever get `CLUSTERDOWN`. It would get `ClusterError("TTL exhausted.")`, which does not say that nothing was executed, and its handler for `ClusterDownError` would no longer run.
 `LOADING` counts as a connection error, and causes the same resend. With the documented errors, the resend arrives on a new connection, and the first argument applies.
 
-ioredis resends a pipeline only if all its errors are equal, so never after `UNCERTAIN`. It resends a successful transaction after `MOVED`, which a server cannot avoid sending.
+ioredis resends a pipeline only if all its errors are equal, so never after `UNCERTAIN`. From its source, it also seemed to resend a successful transaction after `MOVED`. Running version 6.2.0 refuted that: `EXEC` does not count as a part of its transaction, so its success prevents the resend.
+Three pipelines with a successful block, followed by a redirected block, `XREAD` or `BLPOP`, each applied once. `clients/ioredis_resends_successful_transaction` keeps the last as a passing test.
 
 A second independent model reviewer read the pipelines of redis-py 7.4.0 and ioredis, and confirms what this section says of their retries. The verdict is a trade-off, not an impossibility:
 an error that redis-py does not retry would stop the resend, and would break the handlers and automatic retries that the manual of 0.3.0 promises. The first argument holds without such a condition.

@@ -1,8 +1,8 @@
-"""After MOVED, ioredis sends a whole pipeline again, also a transaction in it that has succeeded.
+"""After MOVED, ioredis does not resend a pipeline in which a transaction has succeeded.
 
-1. ioredis with its defaults pipelines a transaction with INCR, and a blocking XREAD.
-2. A resharding moves their slot, so that XREAD gets MOVED. The control leaves that out.
-3. An entry is added to the stream. The counter must be 1.
+1. ioredis with its defaults pipelines a transaction with INCR, and BLPOP without a timeout.
+2. A resharding moves their slot, so that BLPOP gets MOVED. The control leaves that out.
+3. An element is pushed. The counter must be 1.
 """
 
 import subprocess
@@ -18,13 +18,14 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "ioredis resends a successful transaction after MOVED"
 PROGRAM = """
 import Redis from 'ioredis';
 const [host, port] = process.argv[1].split(':');
 const client = new Redis.Cluster([{host, port: Number(port)}]);
-const pipeline = client.pipeline().multi().incr('{a}gold').exec();
-await pipeline.xread('BLOCK', 0, 'STREAMS', '{a}events', 0).exec();
+await client.get('{a}gold');
+const pipeline = client.pipeline();
+pipeline.multi().incr('{a}gold').exec();
+await pipeline.blpop('{a}jobs', 0).exec();
 process.exit();
 """
 
@@ -39,7 +40,7 @@ def main():
         wait_until(lambda: router.call("GET", "{a}gold") == "1", 30, "the transaction")
         if not IS_CONTROL:
             run_keelkv("cluster", "reshard", "--address", cluster.address, "--shards", 2)
-        router.call("XADD", "{a}events", "*", "field", "value")
+        router.call("RPUSH", "{a}jobs", "job")
         if client.wait(60):
             raise SetupError(f"the client exited with status {client.returncode}")
         value = router.call("GET", "{a}gold")
