@@ -25,6 +25,10 @@ class Clock:
         """Makes the clock jump, backward if `seconds` is negative."""
         self._setting.value += 2 * round(seconds * 1e9)
 
+    def set_offset(self, seconds: float) -> None:
+        """Makes the clock run `seconds` ahead of the real time."""
+        self._setting.value = 2 * round(seconds * 1e9)
+
     def stop(self) -> None:
         self._setting.value = 2 * self.read_nanoseconds() + 1
 

@@ -1,7 +1,7 @@
-"""Provides what the regression scripts share: a local cluster, a RESP client and the exit status.
+"""Adapts the package `harness` for the regression scripts, and gives them their exit status.
 
-Unlike those of the package `harness`, these clients return errors and timeouts as values, and
-`Cluster` uses fixed ports, because each script has its own network namespace.
+The clients return errors and timeouts as values, and `Cluster` uses fixed ports, because each
+script has its own network namespace.
 """
 
 import contextlib
@@ -15,8 +15,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import KEELKV, encode_command
+import harness
+from harness import KEELKV, ReplyError, encode_command
 from harness.paths import find_memory_directory
+from harness.resp import ReplyParser, split_address
 
 EXECUTABLE = KEELKV
 # Python itself exits with 1 after an exception, and with 2 after a usage error.
@@ -56,13 +58,13 @@ def run_main(main):
 
 def poll_until(predicate, timeout_s):
     """Returns the first true result of `predicate`, or None after `timeout_s`."""
-    deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline:
+
+    def evaluate_predicate():
         with contextlib.suppress(OSError):
-            if result := predicate():
-                return result
-        time.sleep(0.05)
-    return None
+            return predicate()
+
+    with contextlib.suppress(TimeoutError):
+        return harness.wait_until(evaluate_predicate, "the predicate holds", timeout_s, 0.05)
 
 
 def wait_until(predicate, timeout_s, description):
@@ -97,12 +99,22 @@ def wait_until_nodes_are_reachable(address):
     wait_until(are_nodes_reachable, 60, f"{address} to reach the other nodes")
 
 
+def convert_reply(reply):
+    """Returns `reply` with its errors as ErrorReply, and its maps as flat lists."""
+    if isinstance(reply, dict):
+        reply = [element for pair in reply.items() for element in pair]
+    if isinstance(reply, list):
+        return [convert_reply(element) for element in reply]
+    return ErrorReply(reply.message) if isinstance(reply, ReplyError) else reply
+
+
 class Connection:
-    """A RESP2 and RESP3 client. Maps, sets and pushes are returned as flat lists."""
+    """A RESP2 and RESP3 client. It reads no further than a reply's end, so a script can also use
+    `stream` directly.
+    """
 
     def __init__(self, address, timeout_s=5):
-        host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), timeout_s)
+        self.socket = socket.create_connection(split_address(address), timeout_s)
         self.stream = self.socket.makefile("rb")
 
     def close(self):
@@ -117,23 +129,14 @@ class Connection:
         connection's use.
         """
         try:
-            line = self.stream.readline()
+            return convert_reply(ReplyParser(self._read_line).parse_reply())
         except OSError:
             return NO_REPLY
-        if not line:
-            return NO_REPLY
-        kind, text = line[:1], line[1:-2].decode(errors="replace")
-        if kind in b"+,#(":
-            return text
-        if kind == b"-":
-            return ErrorReply(text)
-        if kind == b":":
-            return int(text)
-        if kind == b"_" or text == "-1":
-            return None
-        if kind in b"$=":
-            return self.stream.read(int(text) + 2)[:-2].decode(errors="surrogateescape")
-        return [self.receive() for _ in range(int(text) * (2 if kind == b"%" else 1))]
+
+    def _read_line(self):
+        if line := self.stream.readline():
+            return line
+        raise ConnectionError("the server closed the connection")
 
     def call(self, *arguments):
         self.send(*arguments)

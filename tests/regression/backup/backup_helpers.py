@@ -1,8 +1,6 @@
 """Helpers for the backup, restore, repair and export scripts."""
 
 import contextlib
-import ctypes
-import mmap
 import os
 import shutil
 import subprocess
@@ -11,6 +9,7 @@ import time
 from datetime import datetime, timezone
 from pathlib import Path
 
+from harness.clocks import SETTING_BYTES, NodeClocks, create_shim_environment
 from regression.scenario import (
     EXECUTABLE,
     Connection,
@@ -168,10 +167,7 @@ class WallClocks:
 
     def __init__(self):
         self.directory = Path(tempfile.mkdtemp(prefix="keelkv-clocks-"))
-        self.environment = {
-            "LD_PRELOAD": str((EXECUTABLE.parent / "libclock_shim.so").resolve(strict=True)),
-            "KEELKV_CLOCK_DIRECTORY": str(self.directory),
-        }
+        self.environment = create_shim_environment(self.directory)
 
     def __enter__(self):
         return self
@@ -183,7 +179,7 @@ class WallClocks:
         return self.environment | {"KEELKV_CLOCK_NAME": clock_name}
 
     def set_offset(self, clock_name, offset_s):
-        descriptor = os.open(self.directory / clock_name, os.O_RDWR | os.O_CREAT)
-        os.ftruncate(descriptor, 16)
-        ctypes.c_int64.from_buffer(mmap.mmap(descriptor, 16)).value = 2 * round(offset_s * 1e9)
-        os.close(descriptor)
+        path = self.directory / clock_name
+        path.touch()
+        os.truncate(path, 2 * SETTING_BYTES)
+        NodeClocks(path).wall.set_offset(offset_s)

@@ -22,7 +22,7 @@ def main():
         cluster.seeds = cluster.seeds[:1]
         time.sleep(4)
         if not IS_CONTROL:
-            clocks.map_settings("log-a1")[1] += 2 * 60 * 10**9
+            clocks.get_clocks("log-a1").elapsed.shift_by(60)
         time.sleep(2)
         if poll_until(lambda: cluster.call("SET", "key", "value", deadline_s=1) == "OK", 30):
             return True, "the shard takes writes"

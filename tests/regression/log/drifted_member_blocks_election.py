@@ -20,9 +20,9 @@ def check_drifted_member():
     with Clocks() as clocks, LogCluster() as cluster:
         time.sleep(3)  # The primary sends its time once a second.
         cluster.run_local("isolate", "c")
-        settings = clocks.map_settings("log-c1")
+        clock = clocks.get_clocks("log-c1").elapsed
         for _ in range(150):
-            settings[1] += 2 * DRIFT_NS_PER_STEP
+            clock.shift_by(DRIFT_NS_PER_STEP / 1e9)
             time.sleep(0.1)
         cluster.run_local("pause", "a")
         time.sleep(3)  # The connections to site a time out.

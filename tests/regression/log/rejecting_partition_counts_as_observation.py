@@ -82,7 +82,7 @@ def main():
         keys = cluster.write_keys("new", 100)
         cluster.run_local("kill", "a", "b")
         image.restore_disk_and_memory()
-        clocks.map_settings("log-b1")[1] = 2 * (image_time_ns - time.monotonic_ns())
+        clocks.get_clocks("log-b1").elapsed.set_offset((image_time_ns - time.monotonic_ns()) / 1e9)
         cluster.run_local("start", "b")
         proxy.is_rejecting = False
         cluster.run_local("heal")

@@ -28,7 +28,7 @@ def main():
         # This round trip lets the controller's reply to the deletion reach data-a1.
         observer.call("CONFIG", "SET", "timeout", 0)
         if not IS_CONTROL:
-            clocks.map_settings("data-a1")[1] += 2 * 12 * 10**9
+            clocks.get_clocks("data-a1").elapsed.shift_by(12)
         if isinstance(reply := administrator.receive(), ErrorReply):
             return reply.startswith("UNCERTAIN"), f"ACL DELUSER got {reply}"
         reply = connection.call("PUBLISH", "channel", 1)

@@ -1,7 +1,5 @@
 """A local cluster with editable settings, faulty clocks and a backup archive."""
 
-import ctypes
-import mmap
 import os
 import shutil
 import signal
@@ -11,6 +9,7 @@ import time
 from datetime import datetime, timezone
 from pathlib import Path
 
+from harness.clocks import NodeClocks, create_shim_environment
 from harness.processes import is_process_running
 from regression.scenario import (
     EXECUTABLE,
@@ -114,37 +113,31 @@ class SmallCluster(HealthyCluster):
 class Clocks:
     """Shifts and stops the clocks of the nodes that start afterwards, through libclock_shim.so."""
 
-    CLOCK_IDS = (time.CLOCK_REALTIME, time.CLOCK_BOOTTIME)
-
     def __enter__(self):
         self.directory = Path(tempfile.mkdtemp(prefix="keelkv-clocks-"))
-        os.environ.update(
-            LD_PRELOAD=str((EXECUTABLE.parent / "libclock_shim.so").resolve(strict=True)),
-            KEELKV_CLOCK_DIRECTORY=str(self.directory),
-        )
+        os.environ.update(create_shim_environment(self.directory))
         return self
 
     def __exit__(self, *_):
         shutil.rmtree(self.directory, ignore_errors=True)
 
-    def map_settings(self, node_name):
-        with (self.directory / node_name).open("r+b") as file:
-            return (ctypes.c_int64 * 2).from_buffer(mmap.mmap(file.fileno(), 16))
+    def get_clocks(self, node_name):
+        return NodeClocks(self.directory / node_name)
 
     def set_wall_offset(self, offset_s, *node_names):
-        for node_name in node_names:
-            self.map_settings(node_name)[0] = 2 * round(offset_s * 1e9)
+        for clocks in map(self.get_clocks, node_names):
+            clocks.wall.set_offset(offset_s)
 
     def stop_clocks(self, *node_names):
-        for settings in map(self.map_settings, node_names):
-            for index, clock_id in enumerate(self.CLOCK_IDS):
-                settings[index] = 2 * (settings[index] // 2 + time.clock_gettime_ns(clock_id)) + 1
+        for clocks in map(self.get_clocks, node_names):
+            clocks.wall.stop()
+            clocks.elapsed.stop()
 
     def resume_clocks(self, *node_names):
         """The clocks continue from their readings, as after the suspension of a virtual machine."""
-        for settings in map(self.map_settings, node_names):
-            for index, clock_id in enumerate(self.CLOCK_IDS):
-                settings[index] = 2 * (settings[index] // 2 - time.clock_gettime_ns(clock_id))
+        for clocks in map(self.get_clocks, node_names):
+            clocks.wall.resume()
+            clocks.elapsed.resume()
 
 
 class RunningBackup:
