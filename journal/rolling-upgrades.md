@@ -1,5 +1,7 @@
 # Rolling upgrades and the cluster version
 
+[version-floor.md](version-floor.md) supersedes the support for running beside releases 0.2 and 0.3.
+
 ## The problem
 
 The upgrade from 0.1 to 0.2 stopped all three sites, because 0.2 spoke only wire protocol 3 and wrote its new formats

@@ -21,13 +21,13 @@ The regression test `token_replay_bypasses_script_permissions`.
 
 ## Cost
 
-A script's resend must come from the same user. Tokens from before cluster version 3 keep the old rule until they
-expire.
+A script's resend must come from the same user.
 
-## What remains
+## Tokens of earlier releases
 
 A token of release 0.3 stores neither its user nor the keys that its script has read, so nothing tells its owner's resend from another user's.
-Refusing the resends of all users with key patterns would take the first reply from their own retries. Until finalization, a token must also stay valid on release 0.3 after a rollback,
-which rejects a fingerprint with the user. `security/token_of_previous_release_reveals_reply` is an expected failure.
+Release 0.4 therefore replayed it to anyone, so as not to take the first reply from an owner with key patterns. Such a token lives for up to 30 days after any upgrade.
+Now only a user with access to all keys gets the reply. Every other user gets an error that says that the request was applied, and nothing executes, so no write is repeated.
+`security/token_of_previous_release_reveals_reply` stores the bytes of a token of 0.3.0, and failed with release 0.4.0.
 
 Running the script again as the resending user and undoing it would not decide either: the first execution has changed the data, so the second can take a branch that skips the forbidden read.

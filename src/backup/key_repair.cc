@@ -141,18 +141,6 @@ Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Req
   return target.execute_idempotent(std::move(batch));
 }
 
-// Only a rebuilt shard shows the formats of its tokens, so this reads the archive one more time.
-Status check_token_formats(Archive& archive, const RepairOptions& options,
-                           const TokenRepair& tokens) {
-  if (tokens.accepts_all_formats()) return {};
-  RestoreOptions restore = options.restore;
-  restore.only_prepares_slots = true;
-  restore.prepare_slot = std::bind_front(&TokenRepair::check_archived_formats, &tokens);
-  restore.open_target = [&] { return transfer::make_cluster_target(options.cluster); };
-  KEELKV_RETURN_IF_ERROR(restore_cluster(archive, restore));
-  return {};
-}
-
 }  // namespace
 
 Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
@@ -164,7 +152,6 @@ Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
   for (const io::Endpoint& endpoint : tokens.get_known_addresses()) {
     if (std::ranges::count(seeds, endpoint) == 0) seeds.push_back(endpoint);
   }
-  KEELKV_RETURN_IF_ERROR(check_token_formats(archive, options, tokens));
   restore.prepare_slot = [&](Slot slot, RebuiltShard& shard) {
     return tokens.examine_slot(slot, shard);
   };

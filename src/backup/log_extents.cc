@@ -112,16 +112,12 @@ log::Position get_end_position(const MemberExtent& member) {
 }  // namespace
 
 // The member with the highest position has every committed entry. A longer log of an older epoch
-// ends with entries that will be truncated. Release 0.2 reports no epoch.
+// ends with entries that will be truncated.
 std::optional<Lsn> LogExtents::find_acknowledged_bound() const {
   std::set<std::string_view> sites;
   for (const MemberExtent& member : members) sites.insert(member.node.site);
   if (sites.size() < log::kQuorumSize) return std::nullopt;
-  Lsn bound = std::ranges::max_element(members, {}, get_end_position)->extent.last_lsn;
-  for (const MemberExtent& member : members) {
-    if (member.extent.last_epoch == 0) bound = std::max(bound, member.extent.last_lsn);
-  }
-  return bound;
+  return std::ranges::max_element(members, {}, get_end_position)->extent.last_lsn;
 }
 
 bool LogExtents::may_contain(log::Position position) const {

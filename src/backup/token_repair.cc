@@ -27,11 +27,11 @@ client::Request make_scan_request(Slot slot, std::string cursor) {
   return {slot, {"TOKENSCAN", get_slot_tag(slot), std::move(cursor), "DETAILS"}};
 }
 
-client::Command make_expired_token_command(Slot slot, std::uint8_t version) {
+client::Command make_expired_token_command(Slot slot) {
   return {"TOKENSET",
           get_slot_tag(slot),
           std::string(server::kTokenHashBytes, '0'),
-          TokenValue{.version = version}.encode(),
+          TokenValue().encode(),
           "1",
           "NX"};
 }
@@ -97,12 +97,7 @@ Status TokenRepair::connect() {
     covers_all_keys_ = std::ranges::count(sizes, 0, &resp::Reply::integer) == std::ssize(sizes);
   }
   KEELKV_RETURN_IF_ERROR(fence_earlier_runs());
-  Status status = find_slots_with_tokens();
-  if (!status && status.error().message.contains("wrong number of arguments")) {
-    status.error().message += "; upgrade every node to release 0.4 first";
-  }
-  if (status) find_max_token_version();
-  return status;
+  return find_slots_with_tokens();
 }
 
 // A late request of a killed run would otherwise change a token after this run has examined it.
@@ -112,36 +107,13 @@ Status TokenRepair::fence_earlier_runs() {
     if ((selector_ && !selector_->get_slots()[slot]) ||
         !primaries.insert(client_.get_primaries()[slot]).second)
       continue;
-    client::Command command = make_expired_token_command(slot, TokenValue::kUnscopedVersion);
+    client::Command command = make_expired_token_command(slot);
     command.emplace_back("FENCE");
-    // See find_max_token_version() for the other errors.
+    // TOKENSET stores no expired token. Other errors, such as NOPERM, must not fail a restore that
+    // has no token to write.
     const Result<resp::Reply> reply = client_.execute_on_key(std::move(command));
     if (!reply && reply.error().code == ErrorCode::kUnavailable)
       return std::unexpected(reply.error());
-  }
-  return {};
-}
-
-// TOKENSET validates an expired token, and stores nothing. Other errors, such as NOPERM, must not
-// fail a restore that has no token to write.
-void TokenRepair::find_max_token_version() {
-  const Slot slot = selector_ ? make_slot_ranges(selector_->get_slots()).front().first : 0;
-  for (; max_token_version_ > TokenValue::kUnscopedVersion; --max_token_version_) {
-    const Result<resp::Reply> reply =
-        client_.execute_on_key(make_expired_token_command(slot, max_token_version_));
-    if (reply || !reply.error().message.contains("a token of format")) return;
-  }
-}
-
-Status TokenRepair::check_archived_formats(Slot slot, RebuiltShard& shard) const {
-  for (const store::Entry* entry : list_archived_tokens(shard, slot)) {
-    const std::uint8_t version = TokenValue::decode(entry->get_string()).version;
-    if (version <= max_token_version_) continue;
-    return make_error(
-        ErrorCode::kUnsupportedVersion,
-        "the archive has idempotency tokens of format {}, but the cluster accepts at most "
-        "format {}; nothing was written; run `keelkv cluster finalize-upgrade` first",
-        version, max_token_version_);
   }
   return {};
 }

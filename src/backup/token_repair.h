@@ -22,11 +22,6 @@ class TokenRepair {
   const std::vector<io::Endpoint>& get_known_addresses() const {
     return client_.get_known_addresss();
   }
-  // A cluster whose upgrade is not finalized refuses the tokens of a finalized one.
-  bool accepts_all_formats() const {
-    return max_token_version_ == commands::TokenValue::kWideScopeVersion;
-  }
-  Status check_archived_formats(Slot slot, RebuiltShard& shard) const;
   // A token has only hashes of its keys, so this must name every selected key that the archived
   // state lacks, unless the selector is for a hash tag.
   void add_selected_key(std::string_view name);
@@ -95,7 +90,6 @@ class TokenRepair {
   };
 
   Status find_slots_with_tokens();
-  void find_max_token_version();
   Status fence_earlier_runs();
   Status visit_tokens(std::vector<client::Request> scans, const std::function<void(Token)>& visit);
   static bool is_fence_token(const Token& token);
@@ -114,7 +108,6 @@ class TokenRepair {
   const bool has_pattern_;
   // This is true if the whole archive is restored into a cluster that had no keys in connect().
   bool covers_all_keys_ = false;
-  std::uint8_t max_token_version_ = commands::TokenValue::kWideScopeVersion;
   SlotSet slots_with_tokens_ = ~SlotSet();
   std::mutex mutex_;
   client::ClusterClient client_;

@@ -235,15 +235,10 @@ std::vector<Result<resp::Reply>> ClusterClient::send_requests(std::span<const Re
   wait_for_replies(std::min(kReplyTimeout, options_.timeout));
   for (const std::size_t index : fenced_indexes) {
     if (replies[index]) continue;
-    Error& error = replies[index].error();
+    const Error& error = replies[index].error();
     const Slot slot = requests[index].slot;
     const std::string_view cause = get_cause(error, primaries_[slot]);
     if (is_unavailable(error) && !cause.starts_with("MOVED ")) unfenced_slots_.set(slot);
-    if (cause.starts_with("ERR unknown command 'NOSTORE'")) {
-      error.message =
-          fmt::format("{} lacks IDEMPOTENT NOSTORE; upgrade every node to release 0.4 first",
-                      io::format_endpoint(primaries_[slot]));
-    }
   }
   return replies;
 }

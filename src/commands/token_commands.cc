@@ -35,7 +35,6 @@ void execute_tokenscan(CommandContext& context) {
     } else if (value.scope.empty()) {
       context.reply.write_bulk_string("");
     } else {
-      // The tools of release 0.3 read only this format.
       context.reply.write_bulk_string(
           TokenScope::decode(value.scope, value.version).encode(TokenValue::kScopedVersion));
     }

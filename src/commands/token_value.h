@@ -15,6 +15,7 @@ struct TokenValue {
   static constexpr std::uint8_t kScopedVersion = 3;
   // The scope has 64-bit hashes, and the fingerprint of a script includes its user.
   static constexpr std::uint8_t kWideScopeVersion = 4;
+  static constexpr std::uint8_t kNewestVersion = kWideScopeVersion;
   // A repair has undone only a part of the request, so it can be neither replayed nor repeated.
   static constexpr std::uint8_t kInvalidatedProtocol = 0;
 

@@ -79,7 +79,7 @@ Status rebalance(ControlNode& node, const AdminCall& call) {
 
 Status finalize_upgrade(ControlNode& node, const AdminCall& call) {
   node.refresh_view([&node, call] {
-    // A controller of an older release could not decode the request, and so not refuse it.
+    // A controller of an older release takes its own newest version for the final one.
     MapEditor editor(node.get_map());
     const Status status = begin_finalization(editor, node.get_view());
     if (!status) return call.reply(std::unexpected(status.error()));
@@ -224,9 +224,6 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
                         "this node cannot confirm its users; recover the system shard first");
     }
     if (is_unknown || is_log_deleted(map, node.get_view(), id)) {
-      // A controller of an older release could not decode the request, and so not refuse it.
-      MapEditor editor(map);
-      KEELKV_RETURN_IF_ERROR(abandon_shard(editor, node.get_view(), id));
       return submit_request(node, AbandonShard{id}, call);
     }
   }

@@ -1,6 +1,7 @@
 #include "control/control_node.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/logging.h"
 #include "base/overloaded.h"
@@ -160,6 +161,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
                {.handle_request = std::bind_front(&ControlNode::handle_request, this),
                 .handle_command = std::bind_front(&ControlNode::handle_command, this),
                 .handle_broadcast = std::bind_front(&ControlNode::handle_broadcast, this)}),
+      peer_versions_(context.versions),
       peers_(loop, context, view_, exchange_),
       log_client_(loop, context, make_client_options(configuration_.log, node), lease_table),
       snapshots_(loop, context),
@@ -279,8 +281,7 @@ void ControlNode::refresh_view(std::function<void()> callback) {
 
 void ControlNode::confirm_fan_out(const FanOutQuery& query,
                                   const std::function<void(bool)>& callback) {
-  if (topology_->cluster_version < ClusterVersion::k3 || topology_->shards.empty())
-    return callback(false);
+  if (topology_->shards.empty()) return callback(false);
   NodeNames nodes;
   for (const ShardRoute& route : topology_->shards) {
     for (const CopyAddress& copy : route.copies) {
@@ -427,7 +428,26 @@ void ControlNode::check_snapshot_digests() {
   }
 }
 
+void ControlNode::check_version_floor() {
+  if (topology_->is_initialized) return;
+  const std::optional<std::string> old_node = is_map_confirmed() && get_map().is_initialized()
+                                                  ? find_unsupported_node(get_map(), view_)
+                                                  : std::nullopt;
+  const auto is_reachable = [this](const log::NodeAddress& node) {
+    return view_.get_node(node.name).is_reachable;
+  };
+  // The log nodes of a release before 0.4 refuse this node, so it cannot read their map.
+  const std::optional<std::string> refused_node =
+      std::ranges::none_of(list_log_nodes(list_nodes()), is_reachable)
+          ? peer_versions_->find_unsupported_node(MonotonicClock::now())
+          : std::nullopt;
+  if (!old_node && !refused_node) return;
+  log_error("{}", io::describe_refused_upgrade(old_node ? *old_node : *refused_node));
+  std::_Exit(EXIT_FAILURE);
+}
+
 void ControlNode::run_tick() {
+  check_version_floor();
   check_snapshot_digests();
   publish_memory_headroom();
   check_copy_sizes();

@@ -104,6 +104,8 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   bool has_unpublished_map() const;
   void schedule_update();
   void run_update();
+  // Exits if a node of an older release runs the cluster below kOldestClusterVersion.
+  void check_version_floor();
   void run_tick();
   void report_pauses();
   void report_system_log();
@@ -142,6 +144,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   std::size_t held_broadcast_bytes_ = 0;
   ReplicaWaiter replica_waiter_{loop_, view_, std::bind_front(&ControlNode::refresh_node, this)};
   ControlService service_;
+  const std::shared_ptr<io::PeerVersions> peer_versions_;
   PeerConnections peers_;
   log::NetworkLogClient log_client_;
   MapSnapshots snapshots_;

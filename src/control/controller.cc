@@ -99,10 +99,13 @@ void Controller::run_step(MonotonicTime now) {
 
   const PlanningInput input{dependencies_.view, dependencies_.settings, now, start_time_,
                             last_change_time_};
-  send_commands(input);
-  create_logs();
-  delete_orphaned_logs();
-  std::vector<MapChange> changes = activate_created_shards();
+  std::vector<MapChange> changes;
+  if (map.get_version() >= kOldestClusterVersion) {
+    send_commands(input);
+    create_logs();
+    delete_orphaned_logs();
+    changes = activate_created_shards();
+  }
   if (changes.empty()) changes = plan_map_changes(map, input);
   std::ranges::move(dependencies_.policy.plan_missing_entries(map), std::back_inserter(changes));
   if (changes.empty()) return;

@@ -59,7 +59,7 @@ struct CopyStatus {
   // The copy takes requests of site clients, or has yet to answer some.
   bool is_forwarding = false;
   std::uint64_t saved_bytes = 0;  // Compression saves this much memory.
-  // These are the epochs at `commit_lsn` and `snapshot_lsn`. Release 0.3 reports 0 for both.
+  // These are the epochs at `commit_lsn` and `snapshot_lsn`.
   Epoch commit_epoch = 0;
   Epoch snapshot_epoch = 0;
   std::string log_lineage;  // A primary without slots reports LogSession::encode_lineage().

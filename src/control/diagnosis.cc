@@ -10,6 +10,7 @@
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
+#include "control/planning/upgrading.h"
 
 namespace keelkv::control {
 namespace {
@@ -67,7 +68,13 @@ class Diagnosis {
   std::vector<Problem> run() {
     for (const NodeRecord& node : state_.nodes) check_node(node);
     check_clocks();
-    if (state_.map.is_initialized()) {
+    if (state_.map.is_initialized() && state_.map.get_version() < kOldestClusterVersion) {
+      const std::vector<std::string> names = list_unreachable_log_nodes(state_.map, view_);
+      add_problem("the data is of an earlier release, and its upgrade needs every log node",
+                  names.empty() ? "wait"
+                                : fmt::format("start {}, on an empty directory if its disk is lost",
+                                              fmt::join(names, ", ")));
+    } else if (state_.map.is_initialized()) {
       check_reporting_node();
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
       check_log(kSystemShardId);

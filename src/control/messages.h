@@ -45,8 +45,7 @@ struct StartRebalancing {};
 
 struct FinalizeUpgrade {};
 
-// Gives up a shard that has lost either its log or its record in the map. A controller of
-// release 0.3 cannot decode it.
+// Gives up a shard that has lost either its log or its record in the map.
 struct AbandonShard {
   ShardId id = 0;
 };
@@ -84,8 +83,7 @@ struct PublishMap {
 // Asks how far the receiver has applied the system log.
 struct MapPositionQuery {};
 
-// Asks for DataNodeHost::count_informed_fan_outs(), which the answer has as `change_count`. It
-// needs ClusterVersion::k3.
+// Asks for DataNodeHost::count_informed_fan_outs(), which the answer has as `change_count`.
 struct FanOutQuery {
   std::string client_host;
   std::string command;
@@ -138,7 +136,7 @@ struct ForceRecover {
   std::vector<std::string> required_nodes;  // The recovery does not proceed without these.
 };
 
-// Repairs the ownership of a shard whose log has lost moves. Needs ClusterVersion::k3. Only the
+// Repairs the ownership of a shard whose log has lost moves. Only the
 // primary of `epoch` acts, and only if its last move is still `finished_move_id`.
 struct CorrectSlots {
   Epoch epoch = 0;
@@ -161,8 +159,7 @@ struct Request {
   static constexpr bool kHasSchema = true;
   std::uint64_t id = 0;
   PeerRequest body;
-  // If this is not empty, the receiver passes the request to that node and returns its answer. It
-  // needs ClusterVersion::k3, because an earlier release would answer by itself.
+  // If this is not empty, the receiver passes the request to that node and returns its answer.
   std::string target_node = {};
 };
 

@@ -87,7 +87,6 @@ void PeerConnections::probe_unmapped_nodes(const ClusterMap& map,
 
 void PeerConnections::require_version(ClusterVersion version, ClusterVersion log_node_version) {
   log_node_version_ = std::max(log_node_version_, log_node_version);
-  required_version_ = std::max(required_version_, version);
   context_.versions->require_cluster_version(version);
 }
 
@@ -136,7 +135,7 @@ std::string PeerConnections::get_next_hop(const std::string& node) const {
 
 const NodeRecord* PeerConnections::find_proxy(const std::string& node) const {
   const auto target = peers_.find(node);
-  if (target == peers_.end() || required_version_ < ClusterVersion::k3) return nullptr;
+  if (target == peers_.end()) return nullptr;
   for (const auto& [name, peer] : peers_) {
     const NodeRecord& record = peer.record;
     if (record.role == NodeRole::kData && record.site != context_.site &&
@@ -180,11 +179,9 @@ void PeerConnections::broadcast(std::string payload, std::size_t max_queued_byte
   const std::size_t node_count = std::ranges::count(
       peers_, NodeRole::kData, [](const auto& entry) { return entry.second.record.role; });
   Broadcast message{.payload = std::move(payload)};
-  if (required_version_ >= ClusterVersion::k3) {
-    message.source_node = context_.node;
-    message.process_id = process_id_;
-    message.sequence = ++broadcast_count_;
-  }
+  message.source_node = context_.node;
+  message.process_id = process_id_;
+  message.sequence = ++broadcast_count_;
   std::map<std::string, std::vector<std::string>> targets_by_hop;
   for (const auto& [name, peer] : peers_) {
     if (peer.record.role != NodeRole::kData) continue;

@@ -88,7 +88,6 @@ class PeerConnections {
   std::uint64_t broadcast_count_ = 0;
   // This has the process ID and the sequence number of each node's latest broadcast.
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> latest_broadcasts_;
-  ClusterVersion required_version_ = ClusterVersion::k1;
   ClusterVersion log_node_version_ = ClusterVersion::k1;
   std::string cluster_id_;
   bool may_send_id_ = false;

@@ -8,8 +8,7 @@ constexpr Duration kPollInterval = 1ms;
 // The LSN of a copy says nothing if it belongs to a log that a recovery has discarded.
 bool has_primary_history(const CopyStatus& copy, const ReplicaWait& wait, const ClusterView& view) {
   const Epoch epoch = copy.commit_epoch;
-  // Release 0.3 reports no epoch.
-  if (epoch == 0 || (epoch >= wait.min_epoch && epoch <= wait.max_epoch)) return true;
+  if (epoch >= wait.min_epoch && epoch <= wait.max_epoch) return true;
   // The epoch can rise during the wait.
   const auto& local_copies = view.get_node(wait.primary_node).copies;
   const auto local_copy = local_copies.find(wait.shard_id);

@@ -55,12 +55,6 @@ Status skip_lost_shard_ids(MapEditor& editor) {
   const ClusterMap& map = editor.get_map();
   RecoveryRecord record = read_recovery_record(map);
   if (!record.must_skip_ids) return {};
-  // A controller of release 0.3 would delete the logs of the skipped IDs.
-  if (map.get_version() < ClusterVersion::k3) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "a new shard could reuse the ID of one that a forced recovery has lost; run "
-                      "`keelkv cluster finalize-upgrade` first");
-  }
   // The epoch contains the time, so a recovery that has lost an earlier range chooses another one.
   const std::uint64_t next_id = std::uint64_t{map.cluster.next_shard_id} + kMinSkippedIdCount +
                                 (compute_checksum(map.cluster.id, record.epoch) % kRandomIdRange);

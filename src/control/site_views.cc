@@ -132,13 +132,12 @@ std::vector<std::string> list_seed_addresses(const ClusterMap& map, const PortLa
 
 }  // namespace
 
-nlohmann::ordered_json describe_sites(const ClusterMap& map, ClusterVersion version) {
+nlohmann::ordered_json describe_sites(const ClusterMap& map) {
   using Json = nlohmann::ordered_json;
   const PortLayout layout(map);
   Json sites = Json::array();
   for (const std::string& site : layout.get_sites()) {
-    std::vector<std::string> addresses;
-    if (version >= ClusterVersion::k2) addresses = list_seed_addresses(map, layout, site);
+    const std::vector<std::string> addresses = list_seed_addresses(map, layout, site);
     sites.push_back({{"name", site},
                      {"client_address", addresses.empty() ? Json() : Json(addresses.front())},
                      {"client_addresses", addresses}});
@@ -150,7 +149,6 @@ std::vector<SiteView> build_site_views(
     const ClusterMap& map, const ClusterView& view, const Topology& topology,
     const std::map<ShardId, std::vector<std::string>>& election_orders,
     const std::string& own_name) {
-  if (topology.cluster_version < ClusterVersion::k2) return {};
   const SiteViewBuilder builder(map, view, own_name);
   std::vector<SiteView> site_views;
   for (const std::string& site : builder.get_layout().get_sites()) {

@@ -12,7 +12,7 @@
 namespace keelkv::control {
 
 // Returns the array "sites" of a status report, with the seed addresses of each site's clients.
-nlohmann::ordered_json describe_sites(const ClusterMap& map, ClusterVersion version);
+nlohmann::ordered_json describe_sites(const ClusterMap& map);
 
 // Returns Topology::site_views for the node `own_name`, given the other fields of `topology`.
 std::vector<SiteView> build_site_views(

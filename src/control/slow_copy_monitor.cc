@@ -99,7 +99,7 @@ void SlowCopyMonitor::update_episodes(ShardHistory& history, const DelayByNode& 
   });
   for (const auto& [node, delay] : delays) {
     CopyHistory& copy = history.copies[node];
-    // A smaller difference continues an episode than begins one. Release 0.2 has no typical delay.
+    // A smaller difference continues an episode than begins one.
     const auto is_faster = [&](const auto& entry) {
       const CopyDelay& other = entry.second;
       return delay.is_much_slower_than(other) ||

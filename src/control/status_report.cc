@@ -160,7 +160,7 @@ Json describe_cluster(const ClusterState& state) {
 
 std::string make_status_report(const ClusterState& state) {
   Json report = {{"cluster", describe_cluster(state)},
-                 {"sites", describe_sites(state.map, state.map.get_version())},
+                 {"sites", describe_sites(state.map)},
                  {"nodes", Json::array()},
                  {"shards", Json::array()},
                  {"problems", Json::array()}};

@@ -87,12 +87,13 @@ struct CopyAssignment {
 struct Topology {
   static constexpr std::uint16_t kNoShard = 0xFFFF;
 
-  // It is false until this node has read the cluster map. There are no shards and no settings then,
-  // and `users` are those of the part of the system log that this node has read.
+  // It is false until this node has read a cluster map with at least kOldestClusterVersion. There
+  // are no shards and no settings then, and `users` are those of the part of the system log that
+  // this node has read.
   bool is_initialized = false;
   bool is_member = false;  // The cluster map lists this node, with its peer address.
   std::string cluster_id;
-  ClusterVersion cluster_version = ClusterVersion::k1;
+  ClusterVersion cluster_version = kOldestClusterVersion;
   std::vector<ShardRoute> shards;  // It is sorted by id.
   // Index in `shards` of the owner of each slot.
   std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);
@@ -101,8 +102,8 @@ struct Topology {
   // `moving_slots`.
   std::uint64_t next_move_id = 0;
   SlotSet moving_slots;
-  SlotSet unverified_slots;          // See list_unverified_slots().
-  std::vector<SiteView> site_views;  // This is empty below cluster version 2.
+  SlotSet unverified_slots;  // See list_unverified_slots().
+  std::vector<SiteView> site_views;
   std::vector<CopyAssignment> local_copies;
   std::vector<log::NodeAddress> log_nodes;   // LogClient::set_log_nodes() takes these nodes.
   std::vector<log::NodeAddress> data_nodes;  // Gateways connect to their peer ports.

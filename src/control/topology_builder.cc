@@ -130,11 +130,12 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   Topology topology{.idle_address = make_copy_address(cluster_name, self, 0)};
   topology.idle_address.is_reachable = true;
   if (!map.is_initialized()) return topology;
+  topology.users = map.users;
+  if (!previous.is_initialized && map.get_version() < kOldestClusterVersion) return topology;
   topology.is_initialized = true;
   topology.is_member = map.has_node_at_address(self);
   topology.cluster_id = map.cluster.id;
   topology.cluster_version = std::max(map.get_version(), previous.cluster_version);
-  topology.users = map.users;
   topology.settings = map.settings;
   for (const auto& [name, node] : map.nodes) {
     if (node.role != config::NodeRole::kData) continue;

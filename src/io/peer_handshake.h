@@ -24,7 +24,7 @@ constexpr std::uint32_t get_protocol_version(ClusterVersion version) {
 }
 
 // The versions of the node-to-node messages that this build reads and writes.
-inline constexpr std::uint32_t kOldestProtocolVersion = get_protocol_version(ClusterVersion::k1);
+inline constexpr std::uint32_t kOldestProtocolVersion = get_protocol_version(kOldestClusterVersion);
 inline constexpr std::uint32_t kNewestProtocolVersion = get_protocol_version(kNewestClusterVersion);
 
 // Asks the delay relay to forward the rest of the connection to `destination`.

@@ -49,6 +49,8 @@ void PeerListener::finish_handshake(HandshakeIterator handshake, std::string_vie
   const Result<PeerHello> hello = decode<PeerHello>(frame);
   if (const Status status = check_hello(hello); !status) {
     log_warning("refused a peer connection: {}", status.error().message);
+    if (hello && hello->cluster == context_.cluster)
+      context_.versions->record_refusal(*hello, MonotonicClock::now());
     handshake->channel->send_message(PeerHelloReply{.refusal = status.error().message});
     handshake->channel->is_input_paused_ = true;
     handshake->channel->close_after_flush();

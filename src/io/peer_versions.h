@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -29,10 +30,22 @@ class PeerVersions {
   // every 30 s.
   std::set<std::string> list_outdated_peers(MonotonicTime now);
 
+  void record_refusal(const PeerHello& hello, MonotonicTime now);
+  // Returns a node of a release before 0.4 that has kept connecting for some seconds. By then, a
+  // node that starts in a finalized cluster has learned the cluster version.
+  std::optional<std::string> find_unsupported_node(MonotonicTime now);
+
  private:
   std::atomic<std::uint32_t> required_version_ = kOldestProtocolVersion;
   std::mutex mutex_;
   std::map<std::string, MonotonicTime> outdated_handshake_times_;
+  std::string unsupported_node_;
+  MonotonicTime first_refusal_time_;
+  MonotonicTime last_refusal_time_;
 };
+
+// Returns the error with which a node exits instead of running beside `old_node` below
+// kOldestClusterVersion.
+std::string describe_refused_upgrade(std::string_view old_node);
 
 }  // namespace keelkv::io

@@ -1,4 +1,4 @@
-// Serves a node's ReservationLedger on its peer port. Peers use it from ClusterVersion::k2 on.
+// Serves a node's ReservationLedger on its peer port.
 #pragma once
 
 #include <functional>

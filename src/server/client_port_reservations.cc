@@ -15,7 +15,7 @@ auto make_decision_handler(const ShardCopy& copy) {
 std::unique_ptr<RemoteReservation> ClientPort::open_memory_reservation(bool is_removal) {
   const control::Topology& topology = get_topology();
   const control::ShardRoute* const route = topology.find_shard(find_shard()->get_id());
-  if (topology.cluster_version < ClusterVersion::k2 || route == nullptr) return nullptr;
+  if (route == nullptr) return nullptr;
   io::ReservationClient::Options options{.is_removal = is_removal,
                                          .handle_decision = make_decision_handler(*copy_)};
   for (const log::NodeAddress& node : topology.data_nodes) {
@@ -28,7 +28,6 @@ std::unique_ptr<RemoteReservation> ClientPort::open_memory_reservation(bool is_r
 
 // A single member without space falls behind, and the shard continues on the other two.
 std::unique_ptr<RemoteReservation> ClientPort::open_log_reservation() {
-  if (get_topology().cluster_version < ClusterVersion::k2) return nullptr;
   io::ReservationClient::Options options{.sufficient_grant_count = log::kQuorumSize,
                                          .handle_decision = make_decision_handler(*copy_)};
   for (const log::MemberStatus& member : find_shard()->get_log_session().get_status().members) {

@@ -11,7 +11,7 @@
 namespace keelkv::server {
 namespace {
 
-// This entry of the settings table needs ClusterVersion::k3, because release 0.3 ignores it.
+// These are entries of the settings table.
 constexpr std::string_view kHashSeedKey = "hash-seed";
 // This entry has the controller's seed, and whether the cursors of that seed are marked.
 constexpr std::string_view kCursorMarkKey = "cursor-mark";
@@ -37,19 +37,12 @@ Status check_edit_size(Arguments arguments) {
 
 // A node disables a user whose rules name a command that it does not know.
 Status check_rule_version(const UserCodec& codec, std::string_view rule, ClusterVersion version) {
-  constexpr auto kCommandsOfVersion2 = std::to_array<std::string_view>(
-      {"client|caching", "client|getredir", "client|trackinginfo", "cluster|slot-stats",
-       "clusterscan", "commandlog", "keelkv|finalize-upgrade", "lastsave", "latency|history",
-       "latency|reset", "memory|patterns", "memory|stats", "migration", "monitor", "restore-asking",
-       "tokendel", "tokenscan"});
-  constexpr auto kCommandsOfVersion3 = std::to_array<std::string_view>({"tokenset"});
-  if (!rule.starts_with('+') && !rule.starts_with('-')) return {};
+  const std::set<std::string_view> commands_of_version_4 = {};
+  if (version >= ClusterVersion::k4 || (!rule.starts_with('+') && !rule.starts_with('-')))
+    return {};
   for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));
        spec != nullptr; spec = spec->parent) {
-    const bool is_unknown =
-        (version < ClusterVersion::k2 && std::ranges::count(kCommandsOfVersion2, spec->name) > 0) ||
-        (version < ClusterVersion::k3 && std::ranges::count(kCommandsOfVersion3, spec->name) > 0);
-    if (!is_unknown) continue;
+    if (!commands_of_version_4.contains(spec->name)) continue;
     return make_error(ErrorCode::kUnsupportedVersion,
                       "The previous release does not know this command; run `keelkv cluster "
                       "finalize-upgrade` first");
@@ -191,8 +184,7 @@ Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
 }
 
 Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) const {
-  if (!hash_seed_ || map.get_version() < ClusterVersion::k2 || map.settings.contains(kHashSeedKey))
-    return {};
+  if (!hash_seed_ || map.settings.contains(kHashSeedKey)) return {};
   Entries entries;
   const std::uint64_t seed = hash_seed_->value;
   const std::string mark = encode_cursor_mark(seed, has_marked_cursors(map.settings, seed));
@@ -200,7 +192,7 @@ Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) 
   if (entry == map.settings.end() || entry->second != mark)
     entries.push_back({SharedTableId::kSettings, std::string(kCursorMarkKey), mark});
   // A seed that is no secret must not outlast the cluster's first password.
-  if (hash_seed_->is_secret && map.get_version() >= ClusterVersion::k3)
+  if (hash_seed_->is_secret)
     entries.push_back({SharedTableId::kSettings, std::string(kHashSeedKey), encode(seed)});
   return entries;
 }

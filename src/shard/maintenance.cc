@@ -13,10 +13,7 @@ void Maintenance::tick() {
     context_.divergence.record_clock_offset(
         context_.read_unix_time() - (context_.now.time_since_epoch() / 1ms), context_.now);
     if (context_.divergence.try_schedule_digest(context_.session->get_last_lsn(), context_.now)) {
-      const bool covers_order = context_.host.get_cluster_version() >= ClusterVersion::k3;
-      context_.session->append(encode_digest_record(covers_order
-                                                        ? context_.database->get_ordered_digest()
-                                                        : context_.database->get_digest()));
+      context_.session->append(encode_digest_record(context_.database->get_ordered_digest()));
       context_.last_digest_record = {context_.session->get_last_lsn(),
                                      context_.tracker->get_active_term_id()};
     }

@@ -311,9 +311,7 @@ void MoveSource::freeze_slots(MonotonicTime now) {
   for (std::string chunk; !(chunk = attempt_->exporter->take_chunk()).empty();) send_chunk(chunk);
   attempt_->exporter.reset();
   const SlotSet slots = make_slot_set(move_->slots);
-  attempt_->digest = context_.host.get_cluster_version() >= ClusterVersion::k3
-                         ? context_.database->get_ordered_digest(slots)
-                         : context_.database->get_digest(slots);
+  attempt_->digest = context_.database->get_ordered_digest(slots);
 
   SlotState state = context_.slots.get_state();
   state.frozen = {attempt_->id, move_->target_shard, move_->slots};
@@ -335,7 +333,7 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
                       .repeated_flushes = progress_->repeated_flushes,
                       .code = attempt_ ? attempt_->unsent_code : std::nullopt,
                       .expiry_watermark = context_.database->get_expiry_watermark()};
-  if (reads_.is_being_read(now) && context_.host.get_cluster_version() >= ClusterVersion::k2) {
+  if (reads_.is_being_read(now)) {
     context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
   } else {
     context_.send_message(frozen.peer_shard, std::move(finish));

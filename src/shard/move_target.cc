@@ -224,9 +224,7 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
   const bool is_importing = state.importing && state.importing->attempt == transfer.attempt;
   tick(now);
   const ImportOutcome owned_outcome =
-      reads_.is_being_read(now) && context_.host.get_cluster_version() >= ClusterVersion::k2
-          ? ImportOutcome::kOwnedDuringRead
-          : ImportOutcome::kOwned;
+      reads_.is_being_read(now) ? ImportOutcome::kOwnedDuringRead : ImportOutcome::kOwned;
 
   if (state.finished.attempt == transfer.attempt) {
     send_reply({}, transfer, owned_outcome);

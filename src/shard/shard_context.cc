@@ -74,8 +74,7 @@ Dependency ShardContext::execute_internal(absl::FunctionRef<void(store::Transact
 }
 
 Lsn ShardContext::append_change(std::string_view record) const {
-  if (host.get_cluster_version() < ClusterVersion::k3 || reach_injection_point("bug_omit_digest"))
-    return session->append(record);
+  if (reach_injection_point("bug_omit_digest")) return session->append(record);
   return session->append_prefixed(encode_digest_prefix(*database), record);
 }
 

@@ -57,7 +57,7 @@ struct ImportFinish {
 };
 
 // Replaces ImportFinish while a client that has read the source's keyspace may be about to read the
-// target's. Requires cluster version 2.
+// target's.
 struct ImportFinishDuringRead {
   ImportFinish finish;
 };
@@ -67,8 +67,7 @@ enum class ImportOutcome : std::uint8_t {
   kInterrupted,  // The target cannot continue this attempt. Says nothing about ownership.
   kOwned,        // The target has committed its ownership.
   kRefused,      // The target has committed that it will never own the slots through this attempt.
-  // Replaces kOwned while a reader of the target may be about to read the source. Requires cluster
-  // version 2.
+  // Replaces kOwned while a reader of the target may be about to read the source.
   kOwnedDuringRead,
 };
 

@@ -145,7 +145,7 @@ class Database {
   std::uint64_t get_digest() const;
   // Covers the keys and tokens of `slots`.
   std::uint64_t get_digest(const SlotSet& slots) const;
-  // These also cover the order of each list. Copies exchange them from ClusterVersion::k3 on.
+  // These also cover the order of each list.
   std::uint64_t get_ordered_digest() const;
   std::uint64_t get_ordered_digest(const SlotSet& slots) const;
   // Returns the ordered digest without the uncommitted transactions.

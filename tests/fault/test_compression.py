@@ -9,10 +9,9 @@ from contextlib import suppress
 
 import pytest
 
-from harness import KEELKV, SITES, Connection, backup, run_bench, run_keelkv, wait_until
+from harness import SITES, Connection, backup, run_bench, run_keelkv, wait_until
 from harness.info import read_info
 from harness.limits import MIB, check_peak_memory, record_write_failures
-from harness.paths import RELEASED_KEELKV
 from harness.thresholds import make_threshold_options
 
 pytestmark = pytest.mark.prefers_memory
@@ -141,20 +140,10 @@ def test_checked_history_with_every_value_compressed(start_cluster, start_load):
     assert read_memory_field(cluster, "compressed_keys") > 0
 
 
-def test_compression_starts_after_finalization_and_its_backup_restores(start_cluster, tmp_path):
-    cluster = start_cluster(executable=RELEASED_KEELKV["0.2.0"])
+def test_backup_of_compressed_players_restores(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"server.compress_after": "0s"})
     players = {"workload": "players", "players": 200, "seed": 1, "state": tmp_path / "state"}
     run_bench(cluster.seed_addresses, duration=0, **players)
-    cluster.kill_nodes("a", "b", "c")
-    with (cluster.directory / "keelkv.toml").open("a") as configuration:
-        configuration.write('\n[server]\ncompress_after = "0s"\n')
-    cluster.executable = KEELKV
-    cluster.start_nodes("a", "b", "c")
-    cluster.wait_until_healthy()
-    time.sleep(0.5)
-    assert read_memory_field(cluster, "compressed_keys") == 0
-
-    cluster.run_cluster("finalize-upgrade")
     wait_until(
         lambda: read_memory_field(cluster, "used_memory") < 200 * PLAYER_BYTES / 2,
         "the players are compressed",

@@ -377,7 +377,7 @@ def test_resent_stream_reads_keep_their_positions(cluster):
 
 @pytest.mark.parametrize("upgraded_role", ["gateway", "primary"])
 def test_gateway_and_primary_of_different_releases_work_together(start_cluster, upgraded_role):
-    cluster = start_cluster(executable=RELEASED_KEELKV["0.3.0"])
+    cluster = start_cluster(executable=RELEASED_KEELKV["0.4.0"])
     primary_name = "data-b1"
     cluster.executable = KEELKV
     for name in [primary_name] if upgraded_role == "primary" else ["data-a1", "data-c1"]:

@@ -1,7 +1,6 @@
-"""Tests the rolling upgrade from the releases that scripts/build-previous-release builds."""
+"""Tests the rolling upgrade from the release that scripts/build-previous-release builds."""
 
 import json
-import time
 from pathlib import Path
 
 import pytest
@@ -9,26 +8,19 @@ import pytest
 from harness import KEELKV, BenchProcess, backup, run_keelkv, wait_until
 from harness.paths import RELEASED_KEELKV
 from history.checked_load import GAME_DURATION_S, GAME_OPTIONS
-from history.connection import CONNECTION_LOST
 from history.linearizability import check_history
-from history.operations import Action, Outcome
 from history.recorder import summarize_history
 from released_formats import compressed_values
 
 NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
 # A stopping node waits until such a generator has used all its slots, so it has fewer players.
 SLOT_BY_SLOT_OPTIONS = {"no_slot_map_reload": True, "players": 200}
-CLUSTER_VERSIONS = {"0.2.0": 1, "0.3.0": 2}
-
-
-@pytest.fixture(params=RELEASED_KEELKV)
-def release(request):
-    return request.param
+PREVIOUS_KEELKV = RELEASED_KEELKV["0.4.0"]
 
 
 @pytest.fixture
-def previous_cluster(start_cluster, release):
-    return start_cluster(shard_count=3, executable=RELEASED_KEELKV[release])
+def previous_cluster(start_cluster):
+    return start_cluster(shard_count=3, executable=PREVIOUS_KEELKV)
 
 
 def restart_node(cluster, name, executable):
@@ -43,26 +35,7 @@ def get_cluster_version(cluster):
     return json.loads(cluster.run_cluster("status", "--json").stdout)["cluster"]["version"]
 
 
-def list_copy_addresses(cluster, name):
-    shards = cluster.wait_until_replicated()["shards"]
-    copies = [copy for shard in shards for copy in (shard["primary"], *shard["replicas"])]
-    return [copy["address"] for copy in copies if copy["node"] == name]
-
-
-def check_no_write_is_unknown(operations, previous_release_stops=()):
-    """Each stop is the addresses of a node of the previous release, and the range of its restart.
-
-    Such a node closes connections that the recorder still uses, and must not execute their
-    unanswered requests.
-    """
-    for operation in operations:
-        if operation.outcome == Outcome.UNKNOWN and operation.action != Action.EXPIRE:
-            assert operation.result == CONNECTION_LOST, operation
-            if any(
-                operation.address in addresses and operation.end_ns in times_ns
-                for addresses, times_ns in previous_release_stops
-            ):
-                operation.outcome = Outcome.REFUSED
+def check_no_write_is_unknown(operations):
     counts = summarize_history(operations)
     assert counts["write_ok"] > 0 and "write_unknown" not in counts
     assert not check_history(operations)
@@ -93,33 +66,28 @@ def test_restart_with_this_release_keeps_every_write(previous_cluster, start_loa
 
 
 @pytest.mark.prefers_memory
-def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, release, start_load):
+def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
     cluster = previous_cluster
-    load = start_load(cluster)
-    previous_release_stops = []
+    load = start_load(cluster, has_site_clients=True)
 
-    def upgrade_nodes(names):
+    def restart_nodes(names, executable):
         for name in names:
-            addresses, start_ns = list_copy_addresses(cluster, name), time.monotonic_ns()
-            restart_node(cluster, name, KEELKV)
-            previous_release_stops.append((addresses, range(start_ns, time.monotonic_ns())))
+            restart_node(cluster, name, executable)
             load.wait_for_progress()
 
-    upgrade_nodes(NODE_NAMES)
-    assert get_cluster_version(cluster) == CLUSTER_VERSIONS[release]
+    restart_nodes(NODE_NAMES, KEELKV)
+    assert get_cluster_version(cluster) == 3
     cluster.run_cluster("snapshot")
     options = GAME_OPTIONS | SLOT_BY_SLOT_OPTIONS | {"duration": GAME_DURATION_S, "warmup": 0}
     with BenchProcess(cluster.seed_addresses, **options, report_interval=0.2) as game:
         game.wait_until_measuring()
-        for name in ("log-b1", "data-b1"):
-            restart_node(cluster, name, RELEASED_KEELKV[release])
-            load.wait_for_progress()
+        restart_nodes(("log-b1", "data-b1"), PREVIOUS_KEELKV)
         check_game_has_no_error(game.finish())
-    upgrade_nodes(("log-b1", "data-b1"))
+    restart_nodes(("log-b1", "data-b1"), KEELKV)
     cluster.run_cluster("finalize-upgrade")
-    assert get_cluster_version(cluster) == 3
+    assert get_cluster_version(cluster) == 4
     load.wait_for_progress()
-    check_no_write_is_unknown(load.finish(), previous_release_stops)
+    check_no_write_is_unknown(load.finish())
     check_game_has_no_error(load.game_report)
 
 
@@ -138,12 +106,9 @@ def test_rolling_restart_of_this_release_fails_no_write(start_cluster, start_loa
 
 
 def test_previous_release_loads_compressed_snapshots_until_finalization(start_cluster):
-    previous_executable = RELEASED_KEELKV["0.3.0"]
-    cluster = start_cluster(
-        executable=previous_executable, settings={"server.compress_after": "0s"}
-    )
+    cluster = start_cluster(executable=PREVIOUS_KEELKV, settings={"server.compress_after": "0s"})
     compressed_values.write_compressed_values(cluster)
-    for index, executable in enumerate([KEELKV, previous_executable, KEELKV]):
+    for index, executable in enumerate([KEELKV, PREVIOUS_KEELKV, KEELKV]):
         backup.write_keys(cluster, f"restart{index}")
         cluster.run_cluster("snapshot")
         cluster.stop_cluster()
@@ -153,7 +118,6 @@ def test_previous_release_loads_compressed_snapshots_until_finalization(start_cl
         compressed_values.wait_until_compressed(cluster)
 
 
-@pytest.mark.parametrize("release", ["0.2.0"])
 def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     cluster = previous_cluster
     old_names = set(cluster.connect_to_primary().execute("COMMAND", "LIST"))
@@ -163,17 +127,14 @@ def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     connection = cluster.connect_to_primary()
     new_names = set(connection.execute("COMMAND", "LIST")) - old_names
     edits = [("ACL", "SETUSER", "game", f"-{name.upper()}") for name in new_names]
-    assert "monitor" in new_names
     assert all("finalize-upgrade` first" in str(r) for r in connection.execute_pipeline(edits))
     assert connection.execute("ACL", "SETUSER", "game", *(f"+{name}" for name in old_names)) == "OK"
     cluster.wait_until_healthy()
     cluster.run_cluster("finalize-upgrade")
-    assert set(connection.execute_pipeline(edits)) == {"OK"}
+    assert connection.execute_pipeline(edits) == ["OK"] * len(edits)
 
 
-def test_finalization_needs_every_process_and_then_refuses_old_ones(
-    previous_cluster, release, tmp_path
-):
+def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_cluster, tmp_path):
     cluster = previous_cluster
     archive = ["--archive", tmp_path / "archive"]
 
@@ -190,7 +151,7 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(
     assert "data-c1 is unreachable" in get_refusal()
     cluster.start_nodes("c")
     cluster.wait_until_healthy()
-    with backup.run_backup(cluster, archive, executable=RELEASED_KEELKV[release]):
+    with backup.run_backup(cluster, archive, executable=PREVIOUS_KEELKV):
         backup.wait_until_archived(archive)
         assert get_refusal().endswith("before finalizing: backup")
     backup.run_backup_once(cluster, archive)
@@ -200,11 +161,6 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(
     wait_until(lambda: get_refusal().endswith("finalizing: backup"), "the old backup still counts")
     for name in ("log-b1", "log-c1"):
         restart_node(cluster, name, KEELKV)
-    if release == "0.2.0":
-        with cluster.connect_to_primary() as primary:
-            key = cluster.find_key_in_shard(0)
-            requests = [("MIGRATION", "SWAP", key, "", "state"), ("MIGRATION", "BEGIN", key, 1)]
-            assert all("finalize" in str(reply) for reply in primary.execute_pipeline(requests))
     wait_until(
         lambda: cluster.run_cluster("finalize-upgrade", check=False).returncode == 0,
         "the upgrade is finalized",
@@ -213,13 +169,13 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(
     # The log nodes remember the version without any data node of this release.
     cluster.reboot_nodes(*NODE_NAMES)
     arguments = ["--config", cluster.directory / "keelkv.toml", "--name", "log-a1"]
-    result = run_keelkv("log-node", *arguments, executable=RELEASED_KEELKV[release], check=False)
-    assert "has format version 5" in result.stderr
+    result = run_keelkv("log-node", *arguments, executable=PREVIOUS_KEELKV, check=False)
+    assert "has format version 6" in result.stderr
     cluster.start_nodes("log-a1", "log-b1", "log-c1")
-    cluster.executable = RELEASED_KEELKV[release]
+    cluster.executable = PREVIOUS_KEELKV
     cluster.start_nodes("data-a1")
     log_path = next(cluster.directory.rglob("log-a1.log"))
-    refusal = f'node "data-a1" has protocol versions 3-{CLUSTER_VERSIONS[release] + 2}'
+    refusal = 'node "data-a1" has protocol versions 3-5'
     wait_until(lambda: refusal in log_path.read_text(), "the log node refuses the data node")
 
     cluster.kill_nodes("data-a1")

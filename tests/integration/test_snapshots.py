@@ -9,7 +9,6 @@ from typing import Any
 import pytest
 
 from harness import KEELKV_INSTRUMENTED, LocalCluster, ReplyError, wait_until
-from harness.paths import RELEASED_KEELKV
 
 StartCluster = Callable[..., LocalCluster]
 
@@ -260,26 +259,14 @@ def test_stalled_log_gets_no_snapshot_of_a_diverged_replica(
         assert client.execute("GET", "key") == "value"
 
 
-UNFINALIZED_MARK = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="release 0.3 cannot read a digest prefix"
-)
-
-
-@pytest.mark.parametrize("is_finalized", [True, pytest.param(False, marks=UNFINALIZED_MARK)])
 def test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy(
-    start_cluster: StartCluster, is_finalized: bool
+    start_cluster: StartCluster,
 ) -> None:
-    environment = {"KEELKV_ENABLE": "bug_omit_periodic_digest"}
     cluster = start_cluster(
-        executable=KEELKV_INSTRUMENTED if is_finalized else RELEASED_KEELKV["0.3.0"],
+        executable=KEELKV_INSTRUMENTED,
         settings=FIXED_PRIMARY_SETTINGS,
-        environment=environment,
+        environment={"KEELKV_ENABLE": "bug_omit_periodic_digest"},
     )
-    if not is_finalized:
-        cluster.kill_nodes("a", "b", "c")
-        cluster.executable = KEELKV_INSTRUMENTED
-        cluster.start_nodes("a", "b", "c", environment=environment)
-        cluster.wait_until_healthy()
     cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
     cluster.kill_nodes("data-a1")
     cluster.start_nodes("data-a1", environment={"KEELKV_ENABLE": "bug_skip_records_until_rebuild"})
@@ -299,5 +286,4 @@ def test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy(
     cluster.kill_nodes(*DATA_NODES)
     cluster.start_nodes(*DATA_NODES)
     with cluster.create_client() as client:
-        if client.execute("GET", "key") != "value":
-            pytest.fail("the published snapshot lacks the key that the replica skipped")
+        assert client.execute("GET", "key") == "value"

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from harness import SITES, LocalCluster, run_keelkv
-from released_formats import compressed_values, dataset, large_values
+from released_formats import compressed_values, dataset, large_values, user_tokens
 
 SETTINGS = {"log.journal_size": "4MiB", "server.compress_after": "0s"}
 STORED_PATTERNS = [
@@ -30,6 +30,7 @@ def write_cluster(directory: Path) -> None:
         dataset.write_code_and_user(cluster)
         dataset.write_stage(cluster, "snapshot")
         compressed_values.write_compressed_values(cluster)
+        user_tokens.write_user_token(cluster)
         cluster.run_cluster("snapshot")
         cluster.run_cluster("reshard", "--shards", dataset.SHARD_COUNT)
         cluster.run_cluster("snapshot", "--shard", 1)

@@ -30,9 +30,6 @@ class Application {
 
   virtual std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) = 0;
 
-  // The cluster starts with at least this version.
-  virtual ClusterVersion get_required_version() const { return ClusterVersion::k1; }
-
   // If this returns true, the fault injector leaves all clocks to the application.
   virtual bool controls_clocks() const { return false; }
 

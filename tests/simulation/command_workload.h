@@ -69,9 +69,7 @@ class CommandPort final : private server::TestWorker {
   std::unique_ptr<RemoteReservation> open_memory_reservation(bool is_removal) override;
   std::unique_ptr<RemoteReservation> open_log_reservation() override;
 
-  bool may_reserve() const {
-    return requester_ != nullptr && node_.get_cluster_version() >= ClusterVersion::k2;
-  }
+  bool may_reserve() const { return requester_ != nullptr; }
 
   CommandWorkload& workload_;
   SimulatedDataNode& node_;

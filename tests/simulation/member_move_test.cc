@@ -24,16 +24,6 @@ TEST_F(MemberMove, CompletesWhileSiteIsSilent) {
   cluster_->set_site_isolated("b", false);
 }
 
-TEST_F(MemberMove, NamesNoPredecessorBeforeUpgradeIsFinalized) {
-  start({.log_nodes_per_site = 2});
-  get_data_node(kSiteA).get_log_client().set_cluster_version(ClusterVersion::k1);
-  get_session(kSiteA).replace_member(get_successor().get_address());
-  run_until([this] { return get_successor().get_service()->is_voting(kShardId); });
-  const log::LogStatus status = *get_log_node(kSiteB).get_service()->get_status(kShardId);
-  EXPECT_EQ(status.state.membership[kSiteA].node.name, "log-a2");
-  EXPECT_FALSE(status.state.membership[kSiteA].predecessor);
-}
-
 TEST_F(MemberMove, SuccessorReadsLastCommitsFromPredecessor) {
   start({.log_nodes_per_site = 2});
   get_data_node(kSiteA).get_application().start_handover(kShardId, "data-b1");

@@ -40,9 +40,6 @@ class RecordApplication final : public Application {
   RecordApplication(Cluster& cluster, RecordWorkload workload);
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
-  ClusterVersion get_required_version() const override {
-    return workload_.uses_early_replies ? ClusterVersion::k2 : ClusterVersion::k1;
-  }
   void allow_data_loss() override { is_data_loss_allowed_ = true; }
   void handle_faults_ended() override;
   bool is_available() override;

@@ -54,17 +54,15 @@ ClusterOptions draw_cluster_options(std::uint64_t seed) {
   return options;
 }
 
-// A third of the seeds start with each earlier cluster version. Most of those finalize during the
+// Half of the seeds start with the previous cluster version. Most of those finalize during the
 // faults, and each data node learns of that at its own time.
-void draw_cluster_version(Cluster& cluster, std::uint64_t seed, ClusterVersion min_version) {
+void draw_cluster_version(Cluster& cluster, std::uint64_t seed) {
   Scheduler random(std::rotl(~seed, 32));
-  constexpr std::array kVersions{ClusterVersion::k1, ClusterVersion::k2, kNewestClusterVersion};
-  const ClusterVersion first_version = kVersions[random.draw_index(kVersions.size())];
-  if (first_version < min_version || first_version == kNewestClusterVersion) return;
+  if (random.draw_chance(0.5)) return;
   reach_injection_point("simulation_started_before_finalization");
   const Duration finalization_time = random.draw_chance(0.7) ? random.draw_duration({}, 4s) : 1h;
   for (const auto& node : cluster.get_data_nodes()) {
-    node->set_cluster_version(first_version);
+    node->set_cluster_version(kOldestClusterVersion);
     cluster.get_scheduler().schedule(finalization_time + random.draw_log_uniform_duration(1ms, 3s),
                                      [&node] {
                                        reach_injection_point("simulation_node_finalized");
@@ -137,7 +135,7 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
     node->varies_segment_size = true;
   }
   const std::unique_ptr<Application> application = make_application(cluster);
-  draw_cluster_version(cluster, seed, application->get_required_version());
+  draw_cluster_version(cluster, seed);
   cluster.start(*application);
   // Losing a disk before any election would also use up the redundancy for the log's creation.
   scheduler.run_until(1s, [&] { return cluster.are_all_members_voting(); }, 1ms);

@@ -38,9 +38,6 @@ class ShardApplication final : public Application {
     ledgers_.emplace(cluster_);
     command_workload_->slot_workload->allow_refused_reservations();
   }
-  ClusterVersion get_required_version() const override {
-    return uses_gateways() ? ClusterVersion::k2 : ClusterVersion::k1;
-  }
   bool controls_clocks() const override { return clock_faults_ || has_slot_workload(); }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;

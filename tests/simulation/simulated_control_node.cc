@@ -166,7 +166,9 @@ void SimulatedControlNode::initialize_map() {
   if (!system_log.can_propose() || system_log.get_map().is_initialized()) return;
   std::vector<MapChange> changes{
       ClusterRecord{.id = "simulated", .target_shard_count = 1, .next_shard_id = kFirstShardId + 1},
-      LogRecord{.id = kSystemShardId}};
+      LogRecord{.id = kSystemShardId},
+      make_version_entry(kRequiredVersionKey, kNewestClusterVersion),
+      make_version_entry(kVersionKey, kNewestClusterVersion)};
   ShardRecord shard{.id = kFirstShardId, .slots = {{0, kSlotCount - 1}}};
   LogRecord shard_log{.id = kFirstShardId};
   for (const auto& node : cluster_.get_log_nodes()) {

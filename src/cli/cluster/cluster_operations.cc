@@ -23,7 +23,7 @@ constexpr Duration kCancellationDelay = 2s;
 constexpr Duration kUnreachableTimeout = 60s;
 // A handover or a forced recovery takes well under a second, or does not happen.
 constexpr Duration kElectionTimeout = 30s;
-// A controller of release 0.3 never records a forced recovery.
+// The controller records a forced recovery within this time.
 constexpr Duration kRecoveryRecordTimeout = 3s;
 // Every node has noticed a silent log node, and reported that, within this time.
 constexpr Duration kFailureDetectionTimeout = 3s;
@@ -258,13 +258,6 @@ class RecoveryRun {
     // A copy learns of a stored snapshot up to a second later.
     if (is_saving) target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval / 2;
     if (MonotonicClock::now() < target.retry_time) return {};
-    // A node of release 0.3 would start the election without saving the replica.
-    if (!status.at("cluster").contains("newest_map_node")) {
-      return make_error(ErrorCode::kUnsupportedVersion,
-                        "node {} runs an earlier release; address an upgraded node, or use the "
-                        "keelkv of that release",
-                        status.at("cluster").at("reported_by").get<std::string>());
-    }
     std::vector<std::string> arguments = {"FORCE-RECOVER", name};
     arguments.insert(arguments.end(), target.required_nodes.begin(), target.required_nodes.end());
     KEELKV_ASSIGN_OR_RETURN(const Json reply, client_.execute_command(arguments));
@@ -383,7 +376,7 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
 }
 
 Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
-  // Another node may have an outdated map, or run an earlier release.
+  // Another node may have an outdated map.
   client_.keep_node();
   KEELKV_ASSIGN_OR_RETURN(Json status, fetch_status_with_newest_map());
   const MonotonicTime deadline =

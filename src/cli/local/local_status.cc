@@ -34,7 +34,7 @@ Json describe_configured_sites(const std::vector<ProcessStatus>& processes) {
   for (const ProcessStatus& process : processes) {
     map.apply_change(control::make_node_record(process.node));
   }
-  return control::describe_sites(map, kNewestClusterVersion);
+  return control::describe_sites(map);
 }
 
 Json make_unknown_shard(ShardId id) {

@@ -191,6 +191,10 @@ Status apply_map_request(MapEditor& editor, const ClusterView& view, const MapRe
     return make_error(ErrorCode::kUnavailable,
                       "the cluster is not initialized; run `keelkv cluster init`");
   }
+  if (editor.get_map().is_initialized() && editor.get_map().get_version() < kOldestClusterVersion) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the data is of an earlier release; start every log node to upgrade it");
+  }
   const auto apply_edit = [&](const EditSharedState& edit) -> Status {
     KEELKV_ASSIGN_OR_RETURN(const std::vector<SharedEntry> entries, plan_edit(edit));
     return write_shared_entries(editor, entries);

@@ -77,6 +77,7 @@ void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
 std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInput& input) {
   MapEditor editor(map);
   plan_finalization(editor, input.view);
+  if (map.get_version() < kOldestClusterVersion) return editor.get_changes();
   plan_data_node_set_cleanup(editor, input.view);
   plan_accepted_delay_cleanup(editor, input);
   plan_repairs(editor, input);

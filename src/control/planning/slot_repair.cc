@@ -262,12 +262,6 @@ bool is_log_deleted(const ClusterMap& map, const ClusterView& view, ShardId id) 
 
 Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
   const ClusterMap& map = editor.get_map();
-  const std::optional<LocatedCopy> controller = view.find_primary(kSystemShardId);
-  if (map.get_version() < ClusterVersion::k3 &&
-      (!controller || view.get_node(controller->node).supported_version < ClusterVersion::k3)) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "shard {} was not abandoned: upgrade the data node of the controller", id);
-  }
   ClusterRecord cluster = map.cluster;
   if (const std::set<ShardId> ids = list_unknown_logs(map, view); ids.contains(id)) {
     if (id != *ids.begin())
@@ -346,8 +340,6 @@ void plan_slot_corrections(const ClusterMap& map, const PlanningInput& input,
   for (const auto& [id, slots] : assign_slots(map, *primaries)) {
     if (!primaries->contains(id)) continue;
     const auto& [node, status] = primaries->at(id);
-    // Release 0.3 lacks the command, but replays its record.
-    if (input.view.get_node(node).supported_version < ClusterVersion::k3) continue;
     const SlotSet owned_slots = make_slot_set(status->owned_slots);
     const SlotSet corrected_slots = slots & (owned_slots | grantable_slots);
     if (corrected_slots == owned_slots) continue;

@@ -53,6 +53,26 @@ ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView&
   return have_cluster_id ? version : map.get_version();
 }
 
+std::optional<std::string> find_unsupported_node(const ClusterMap& map, const ClusterView& view) {
+  if (map.get_required_version() >= kOldestClusterVersion) return std::nullopt;
+  std::optional<std::string> old_name;
+  for (const auto& [name, node] : view.nodes) {
+    if (node.stored_version >= kOldestClusterVersion) return std::nullopt;
+    if (node.is_reachable && node.supported_version < kNewestClusterVersion) old_name = name;
+  }
+  return old_name;
+}
+
+std::vector<std::string> list_unreachable_log_nodes(const ClusterMap& map,
+                                                    const ClusterView& view) {
+  std::vector<std::string> names;
+  for (const auto& [name, record] : map.nodes) {
+    if (record.role == config::NodeRole::kLog && !view.get_node(name).is_reachable)
+      names.push_back(name);
+  }
+  return names;
+}
+
 void plan_finalization(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
   // A forced recovery of the system shard can lose the requirement that the log nodes have stored.
@@ -60,6 +80,10 @@ void plan_finalization(MapEditor& editor, const ClusterView& view) {
     if (node.stored_version > map.get_required_version()) {
       editor.apply_change(make_version_entry(kRequiredVersionKey, node.stored_version));
     }
+  }
+  if (map.get_required_version() < kOldestClusterVersion &&
+      list_unreachable_log_nodes(map, view).empty() && !find_unsupported_node(map, view)) {
+    editor.apply_change(make_version_entry(kRequiredVersionKey, kOldestClusterVersion));
   }
   const ClusterVersion version = map.get_required_version();
   const auto has_stored_version = [&](const auto& entry) {

@@ -18,7 +18,14 @@ Status begin_finalization(MapEditor& editor, const ClusterView& view);
 // stored the cluster's ID, because version 3 makes them refuse a directory without one.
 ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView& view);
 
-// Takes the second step when it is due.
+// Returns a reachable node of an older release, if no finalization to kOldestClusterVersion has
+// begun. This build must not run beside it.
+std::optional<std::string> find_unsupported_node(const ClusterMap& map, const ClusterView& view);
+
+std::vector<std::string> list_unreachable_log_nodes(const ClusterMap& map, const ClusterView& view);
+
+// Takes the second step when it is due. Below kOldestClusterVersion, it also takes the first step
+// to that version, once all log nodes are reachable and no node of an older release is.
 void plan_finalization(MapEditor& editor, const ClusterView& view);
 
 }  // namespace keelkv::control

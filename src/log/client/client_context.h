@@ -90,7 +90,7 @@ class ClientContext {
   Environment& environment_;
   LeaseTable& lease_table_;
   std::vector<NodeAddress> log_nodes_;
-  ClusterVersion cluster_version_ = ClusterVersion::k1;
+  ClusterVersion cluster_version_ = kOldestClusterVersion;
   std::string cluster_id_;
   MessageSender sender_;
   std::mt19937_64 random_;

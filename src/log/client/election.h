@@ -96,7 +96,7 @@ struct ElectionInput {
   // In a member move, these are the node that takes over in its site, and its status.
   const NodeAddress* replacement_node = nullptr;
   const LogStatus* replacement_status = nullptr;
-  bool names_predecessor = false;  // It is false while a node may be too old to store it.
+  bool names_predecessor = false;  // The replaced member stays readable until the move ends.
   bool may_force = false;
   MemberFlags is_unreadable{};             // A forced election adopts none of these members' logs.
   std::span<const NodeAddress> log_nodes;  // These are all log nodes of the cluster.

@@ -22,13 +22,6 @@ void EntryBuffer::append_record(std::string_view record, std::string_view prefix
   bytes_.append(prefix).append(record);
 }
 
-void EntryBuffer::pad_first_size() {
-  std::size_t offset = bytes_.size() - get_open_entry_bytes() + kEntryHeaderBytes;
-  while ((bytes_[offset] & 0x80) != 0) ++offset;
-  bytes_[offset] = static_cast<char>(bytes_[offset] | 0x80);
-  bytes_.insert(offset + 1, 1, '\0');
-}
-
 void EntryBuffer::seal_entry(Epoch epoch, UnixMilliseconds timestamp) {
   write_entry_header(std::span(bytes_).last(get_open_entry_bytes()),
                      {.record_count = open_record_count_,

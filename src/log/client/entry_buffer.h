@@ -30,8 +30,6 @@ class EntryBuffer {
   }
 
   void append_record(std::string_view record, std::string_view prefix = {});
-  // See has_padded_size(). Precondition: get_open_entry_bytes() > 0.
-  void pad_first_size();
   // Precondition: get_open_entry_bytes() > 0.
   void seal_entry(Epoch epoch, UnixMilliseconds timestamp);
   // Precondition: no entry is open, and `entry` starts at get_last_lsn() + 1.

@@ -238,8 +238,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
     ElectionInput move_input = input;
     move_input.replacement_node = &*incoming_node_;
     move_input.replacement_status = members_.find_status(incoming_node_->name);
-    move_input.names_predecessor = context_.get_cluster_version() >= ClusterVersion::k2 &&
-                                   !reach_injection_point("bug_move_without_predecessor");
+    move_input.names_predecessor = !reach_injection_point("bug_move_without_predecessor");
     election = Election::plan(move_input);
     if (election) reach_injection_point("log_move_proposed");
   }

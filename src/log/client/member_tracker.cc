@@ -669,8 +669,7 @@ void MemberTracker::update_membership() {
   for (const Peer& peer : peers_) {
     if (peer.status && peer.status->exists) reports.push_back({peer.node.name, &*peer.status});
   }
-  const bool drops_failed_moves = context_.get_cluster_version() >= ClusterVersion::k2 &&
-                                  !reach_injection_point("bug_resume_failed_move");
+  const bool drops_failed_moves = !reach_injection_point("bug_resume_failed_move");
   if (!reports.empty()) membership_ = merge_reported_memberships(reports, drops_failed_moves);
   elected_epoch_ = 0;
   for (const NodeReport& report : reports) {

@@ -17,9 +17,8 @@ namespace keelkv::log {
 struct PathDelay {
   std::string node;
   std::string site;
-  Duration sustained{};  // All windows but one had an answer at least this slow.
-  Duration peak{};       // At most one window had a slower answer.
-  // A node of release 0.2 reports 0 for these two.
+  Duration sustained{};   // All windows but one had an answer at least this slow.
+  Duration peak{};        // At most one window had a slower answer.
   Duration typical{};     // This is the median of the windows' mean delays.
   Duration usual_peak{};  // One window in 25 of the last minute had an answer at least this slow.
 

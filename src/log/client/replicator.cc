@@ -96,9 +96,7 @@ void Replicator::seal_entry() {
   // After a suspension of this machine, the first entries precede the samples that reveal it.
   const bool has_jumped = clock_.detect_suspension(time, now, wall_time);
   const bool is_disputed = has_jumped || clock_.find_disputing_time(time, now, wall_time);
-  const bool may_negate = context_.get_cluster_version() >= ClusterVersion::k3;
-  if (is_disputed && !may_negate) buffer_.pad_first_size();
-  buffer_.seal_entry(epoch_, is_disputed && may_negate ? -time.now_ms : time.now_ms);
+  buffer_.seal_entry(epoch_, is_disputed ? -time.now_ms : time.now_ms);
 }
 
 Lsn Replicator::get_offerable_lsn() const {

@@ -18,9 +18,8 @@ constexpr Duration kIdleCheckInterval = 250ms;
 }  // namespace
 
 struct BulkServer::Connection {
-  Connection(std::unique_ptr<io::PeerChannel> accepted_channel, NodeResources& resources,
-             std::uint32_t peer_version)
-      : channel(std::move(accepted_channel)), session(resources, peer_version) {}
+  Connection(std::unique_ptr<io::PeerChannel> accepted_channel, NodeResources& resources)
+      : channel(std::move(accepted_channel)), session(resources) {}
 
   std::unique_ptr<io::PeerChannel> channel;  // It is null once it has closed during a request.
   BulkSession session;
@@ -38,10 +37,9 @@ BulkServer::~BulkServer() = default;
 
 Status BulkServer::listen(const io::Endpoint& endpoint) {
   KEELKV_ASSIGN_OR_RETURN(listener_, io::PeerListener::open(loop_, resources_.context, endpoint));
-  listener_->add_service(std::string(kBulkService),
-                         [this](const io::PeerHello& hello, auto channel) {
-                           accept_channel(std::move(channel), hello.newest_version);
-                         });
+  listener_->add_service(std::string(kBulkService), [this](const io::PeerHello&, auto channel) {
+    accept_channel(std::move(channel));
+  });
   return {};
 }
 
@@ -50,10 +48,8 @@ void BulkServer::run() {
   loop_.run();
 }
 
-void BulkServer::accept_channel(std::unique_ptr<io::PeerChannel> channel,
-                                std::uint32_t peer_version) {
-  const auto connection =
-      connections_.emplace(connections_.end(), std::move(channel), resources_, peer_version);
+void BulkServer::accept_channel(std::unique_ptr<io::PeerChannel> channel) {
+  const auto connection = connections_.emplace(connections_.end(), std::move(channel), resources_);
   connection->channel->set_callbacks(
       {.handle_frame = [this, connection](auto frame) { start_request(connection, frame); },
        .handle_close = [this, connection](const Error&) { close_connection(connection); },

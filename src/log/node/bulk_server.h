@@ -25,7 +25,7 @@ class BulkServer {
   struct Connection;
   using ConnectionIterator = std::list<Connection>::iterator;
 
-  void accept_channel(std::unique_ptr<io::PeerChannel> channel, std::uint32_t peer_version);
+  void accept_channel(std::unique_ptr<io::PeerChannel> channel);
   void start_request(ConnectionIterator connection, std::string_view frame);
   void finish_request(ConnectionIterator connection, const Result<std::string>& response);
   void close_connection(ConnectionIterator connection);

@@ -85,9 +85,6 @@ Result<std::string> BulkSession::handle_request(const ReadEntries& request) {
 }
 
 Result<std::monostate> BulkSession::handle_request(const HoldTrimming& request) {
-  // A continuous backup of release 0.3 releases its hold when it stops, as for its upgrade.
-  if (request.is_released && peer_version_ < io::get_protocol_version(ClusterVersion::k3))
-    return std::monostate();
   KEELKV_RETURN_IF_ERROR(resources_.catalog.hold_trimming(request));
   return std::monostate();
 }

@@ -11,9 +11,7 @@ namespace keelkv::log {
 // Handles the requests of one connection to the bulk service, one at a time. Blocks.
 class BulkSession {
  public:
-  // `peer_version` is the newest protocol version of the peer.
-  BulkSession(NodeResources& resources, std::uint32_t peer_version)
-      : resources_(resources), peer_version_(peer_version) {}
+  explicit BulkSession(NodeResources& resources) : resources_(resources) {}
 
   // Returns the response frame, which is empty if the request has none.
   Result<std::string> handle_frame(std::string_view frame);
@@ -43,7 +41,6 @@ class BulkSession {
   std::unexpected<Error> report_read_error(const Error& error);
 
   NodeResources& resources_;
-  const std::uint32_t peer_version_;
   std::optional<SnapshotReceiver> upload_;
   ShardId open_shard_ = 0;
   SnapshotHandle open_snapshot_;

@@ -105,7 +105,7 @@ class LogNode final : private ProtocolHandler {
     storage_->request_checkpoint();
     loop_.run_until([this] { return !storage_->is_checkpoint_requested(); },
                     MonotonicClock::now() + kShutdownTimeout);
-    std::_Exit(EXIT_SUCCESS);
+    std::_Exit(exit_status_);
   }
 
  private:
@@ -143,6 +143,16 @@ class LogNode final : private ProtocolHandler {
     deleter_->set_min_rate(snapshot_rate_.get_peak_append_rate() * 3 / 2);
     resources_->is_under_load = snapshot_rate_.get_append_rate() >= kLoadBytesPerSecond;
     storage_->tick();
+    if (storage_->get_cluster_version() >= kOldestClusterVersion) return;
+    if (const auto old_node = context_.versions->find_unsupported_node(MonotonicClock::now()))
+      refuse_upgrade(*old_node);
+  }
+
+  // The directory keeps its format version, so the release of `old_node` can open it again.
+  void refuse_upgrade(std::string_view old_node) {
+    if (std::exchange(exit_status_, EXIT_FAILURE) == EXIT_FAILURE) return;
+    log_error("{}", io::describe_refused_upgrade(old_node));
+    loop_.stop();
   }
 
   Status open_storage() {
@@ -242,9 +252,10 @@ class LogNode final : private ProtocolHandler {
     listener_->add_service(std::string(kLogServiceName), [this](const auto&, auto channel) {
       environment_.accept_channel(std::move(channel));
     });
-    listener_->add_service(std::string(kLogNodeStatusService), [this](const auto&, auto channel) {
-      accept_status_channel(std::move(channel));
-    });
+    listener_->add_service(std::string(kLogNodeStatusService),
+                           [this](const io::PeerHello& hello, auto channel) {
+                             accept_status_channel(hello, std::move(channel));
+                           });
     const auto get_capacity = [this] {
       const std::uint64_t free_bytes = storage_->get_statistics().reservable_bytes;
       return ReservationLedger::Capacity{static_cast<std::int64_t>(free_bytes)};
@@ -258,17 +269,28 @@ class LogNode final : private ProtocolHandler {
     return {};
   }
 
-  void accept_status_channel(std::unique_ptr<io::PeerChannel> accepted) {
+  void accept_status_channel(const io::PeerHello& hello,
+                             std::unique_ptr<io::PeerChannel> accepted) {
     const auto item = status_channels_.insert(status_channels_.end(), std::move(accepted));
     io::PeerChannel& channel = **item;
     channel.set_callbacks(
         {.handle_frame =
-             [this, &channel](std::string_view frame) { answer_status_request(channel, frame); },
+             [this, hello, &channel](std::string_view frame) {
+               answer_status_request(hello, channel, frame);
+             },
          .handle_close = [this, item](const Error&) { status_channels_.erase(item); }});
   }
 
-  void answer_status_request(io::PeerChannel& channel, std::string_view frame) {
+  void answer_status_request(const io::PeerHello& hello, io::PeerChannel& channel,
+                             std::string_view frame) {
     const Result<LogNodeStatusRequest> request = decode<LogNodeStatusRequest>(frame);
+    if (request && !request->is_map_unconfirmed &&
+        hello.newest_version < io::kNewestProtocolVersion &&
+        std::max(request->required_version, storage_->get_cluster_version()) <
+            kOldestClusterVersion) {
+      refuse_upgrade(hello.source_node);
+    }
+    if (exit_status_ != EXIT_SUCCESS) return;
     if (request && storage_->predates_cluster_ids() &&
         request->required_version >= ClusterVersion::k3) {
       refuse_directory_without_id("a data node has finalized the upgrade");
@@ -400,6 +422,7 @@ class LogNode final : private ProtocolHandler {
   std::unique_ptr<LogService> service_;
   std::atomic<bool> may_serve_logs_ = false;           // See LogService::is_checking_identity().
   std::optional<std::vector<ShardId>> member_shards_;  // See LogNodeStatusRequest.
+  int exit_status_ = EXIT_SUCCESS;
 
   SnapshotRateController snapshot_rate_{configuration_.snapshots.max_write_bytes_per_second};
   std::optional<LogCatalog> catalog_;

@@ -23,7 +23,7 @@ struct LogNodeStatusRequest {
   // This is the ID in the sender's confirmed cluster map, or empty. A log node stores it, and
   // exits if its logs have another.
   std::string cluster_id;
-  // The logs of which the sender's map makes this node a member. Older releases name none.
+  // The logs of which the sender's map makes this node a member.
   std::vector<ShardId> member_shards;
   bool is_map_unconfirmed = false;  // `member_shards` is unknown.
 };

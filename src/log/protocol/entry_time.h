@@ -10,8 +10,8 @@ namespace keelkv::log {
 // A restore treats clocks that differ by at most this as right.
 inline constexpr std::int64_t kMaxUndisputedOffsetMs = 250;
 
-// Returns whether the varint size of the first record ends with a needless zero byte. Release 0.3
-// ignores that byte, so it replaces the negated timestamp until cluster version 3.
+// Returns whether the varint size of the first record ends with a needless zero byte. In entries
+// from below cluster version 3, that byte replaces the negated timestamp.
 inline bool has_padded_size(const EntryView& entry) {
   const std::string_view payload = entry.get_payload();
   std::size_t index = 0;

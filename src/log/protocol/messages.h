@@ -81,7 +81,7 @@ struct LogStatus {
   bool is_snapshot_corrupt = false;
   bool has_explicit_machine = false;  // The node's configuration sets `machine`.
   // This is the last Watch::shard_time plus the node's elapsed time since, or its wall clock if it
-  // has received none and follows no leader. Release 0.3 leaves it 0.
+  // has received none and follows no leader.
   UnixMilliseconds shard_time = 0;
   // The node has acknowledged no later position. It is {0, 0} if that is unknown.
   Position acknowledged_end;

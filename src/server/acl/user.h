@@ -51,6 +51,7 @@ class User {
 
   // If true, check_request() allows every request.
   bool is_unrestricted() const { return is_unrestricted_; }
+  bool may_use_all_keys() const;
 
   bool may_run(const commands::CommandSpec& spec) const { return allowed_commands_[spec.index]; }
 
@@ -88,7 +89,6 @@ class User {
   Status apply_key_rule(std::string_view rule);
   Status apply_command_rule(std::string_view rule);
   void set_all_commands(bool is_allowed);
-  bool may_use_all_keys() const;
   bool may_use_key(std::string_view key, bool is_write) const;
   std::optional<Denial> check_keys(const commands::CommandSpec& spec,
                                    commands::Arguments arguments) const;

@@ -63,13 +63,12 @@ struct RequestRun {
   void run_and_store_reply(const IdempotencyToken& token) const {
     std::size_t reply_begin = reply.get_position();
     const store::Transaction::Savepoint savepoint = transaction.get_savepoint();
-    const std::uint8_t version = get_token_version(request.token->cluster_version);
     // The token stores `earlier_replies`, and the output from `reply_begin` on.
     std::string earlier_replies;
     bool has_error = false;
     const auto execute = [&](const commands::CommandSpec& spec, commands::Arguments arguments) {
       const std::size_t position = reply.get_position();
-      const bool is_omitted = is_omitted_from_token(spec, version);
+      const bool is_omitted = is_omitted_from_token(spec, commands::TokenValue::kNewestVersion);
       if (is_omitted) earlier_replies += reply.get_bytes_since(reply_begin);
       environment.execute_nested_command(spec, arguments, &transaction);
       if (is_omitted) reply_begin = reply.get_position();

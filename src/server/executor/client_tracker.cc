@@ -26,7 +26,7 @@ std::pair<const CommandSpec*, Arguments> unwrap_command(const commands::CommandT
                                                         const CommandSpec& spec,
                                                         Arguments arguments) try {
   if (!spec.has_flag(kHasToken)) return {&spec, arguments};
-  const Arguments command = parse_token_request(arguments, kNewestClusterVersion).command;
+  const Arguments command = parse_token_request(arguments).command;
   return {command.empty() ? nullptr : table.resolve_command(command), command};
 } catch (const commands::CommandError&) {
   return {};

@@ -30,6 +30,19 @@ void visit_commands(const AtomicRequest& request, auto visit) {
   for (const QueuedCommand& command : request.block) visit(*command.spec, command.arguments.get());
 }
 
+bool runs_script(const CommandSpec& spec) {
+  return spec.name.starts_with("eval") || spec.name.starts_with("fcall");
+}
+
+// Before kWideScopeVersion, a token names no user, and its script may have read any key.
+bool may_reveal_reply(const AtomicRequest& request, std::uint8_t version) {
+  if (version >= TokenValue::kWideScopeVersion || request.token->may_use_all_keys) return true;
+  bool has_script = false;
+  visit_commands(request,
+                 [&](const CommandSpec& spec, Arguments) { has_script |= runs_script(spec); });
+  return !has_script;
+}
+
 // Clients send a script's source or its SHA-1 as they see fit, so since kScopedVersion both count
 // as EVALSHA with the lowercase SHA-1. The permissions of a script's commands are checked only when
 // they run, so another user must not get its reply.
@@ -51,8 +64,7 @@ std::uint64_t compute_fingerprint(const AtomicRequest& request, std::uint8_t ver
       add_bytes(spec.name);
     }
     std::ranges::for_each(arguments.subspan(is_normalized ? 2 : 1), add_bytes);
-    if (version >= TokenValue::kWideScopeVersion &&
-        (spec.name.starts_with("eval") || spec.name.starts_with("fcall"))) {
+    if (version >= TokenValue::kWideScopeVersion && runs_script(spec)) {
       add_bytes(request.token->user_name);
     }
   });
@@ -85,8 +97,8 @@ TokenScope compute_declared_scope(const AtomicRequest& request) {
 
 }  // namespace
 
-TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_version) {
-  TokenRequest request{.name = arguments[1], .cluster_version = cluster_version};
+TokenRequest parse_token_request(Arguments arguments) {
+  TokenRequest request{.name = arguments[1]};
   if (request.name.size() > kMaxTokenBytes) {
     throw_error("ERR token of {} bytes exceeds {} bytes", request.name.size(), kMaxTokenBytes);
   }
@@ -101,12 +113,6 @@ TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_ver
     request.pause_ms = parse_integer_in_range(reader.read_next(), 1, kMaxPauseMs);
   request.command = reader.get_remaining();
   return request;
-}
-
-std::uint8_t get_token_version(ClusterVersion cluster_version) {
-  if (cluster_version >= ClusterVersion::k3) return TokenValue::kWideScopeVersion;
-  return cluster_version >= ClusterVersion::k2 ? TokenValue::kScopedVersion
-                                               : TokenValue::kUnscopedVersion;
 }
 
 bool is_omitted_from_token(const CommandSpec& spec, std::uint8_t version) {
@@ -168,6 +174,11 @@ std::optional<TokenValue> IdempotencyToken::find_reply() const {
         "ERR token was already used with a different request or RESP version, or by another user's "
         "script");
   }
+  if (!may_reveal_reply(request_, value.version)) {
+    throw_error(
+        "ERR this token's request was applied before the upgrade to release 0.4, and only a user "
+        "with access to all keys gets its script's reply; nothing was executed");
+  }
   reach_injection_point("server_token_replayed");
   return value;
 }
@@ -175,7 +186,7 @@ std::optional<TokenValue> IdempotencyToken::find_reply() const {
 void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds deadline) const {
   if (!request_.token->stores_reply || reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key(key_.name);
-  const std::uint8_t version = get_token_version(request_.token->cluster_version);
+  constexpr std::uint8_t version = TokenValue::kNewestVersion;
   const Slot slot = key_.table - store::kFirstTokenTable;
   TokenScope keys;
   std::map<Slot, TokenScope> keys_of_other_slots;
@@ -190,7 +201,7 @@ void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds dead
   const std::string scope = keys.encode(version);
   const TokenValue value{version, protocol_, compute_fingerprint(request_, version), scope, reply};
   transaction_.set_string(key, value.encode(), deadline);
-  if (version < TokenValue::kWideScopeVersion || keys_of_other_slots.empty()) return;
+  if (keys_of_other_slots.empty()) return;
   const std::string reference_name = TokenReference{key_.name, slot}.encode();
   for (const auto& [other_slot, other_keys] : keys_of_other_slots) {
     store::Key reference = transaction_.open_token(other_slot, reference_name);

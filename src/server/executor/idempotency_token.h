@@ -5,7 +5,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/cluster_version.h"
 #include "commands/command_spec.h"
 #include "commands/token_value.h"
 #include "store/key_name.h"
@@ -23,7 +22,6 @@ struct TokenRequest {
 
   std::string_view name;
   std::int64_t lifetime_seconds = kDefaultLifetimeSeconds;
-  ClusterVersion cluster_version = ClusterVersion::k1;  // This selects the stored format.
   // If false, the request is refused once the token is used, but does not use the token itself.
   bool stores_reply = true;
   // If this is set, the request executes only while WatchSet::is_key_unchanged() holds for it.
@@ -31,14 +29,12 @@ struct TokenRequest {
   // If `watched_key` refuses the request, other writes to its slot wait this long for a repetition.
   std::int64_t pause_ms = 0;
   std::string_view user_name = {};
-  commands::Arguments command;  // This is empty inside MULTI.
+  bool may_use_all_keys = true;  // See User::may_use_all_keys().
+  commands::Arguments command;   // This is empty inside MULTI.
 };
 
 // Throws CommandError.
-TokenRequest parse_token_request(commands::Arguments arguments, ClusterVersion cluster_version);
-
-// Returns the newest format of a token that every node reads.
-std::uint8_t get_token_version(ClusterVersion cluster_version);
+TokenRequest parse_token_request(commands::Arguments arguments);
 
 // Returns whether a token of `version` leaves `spec` out of its fingerprint and its reply. Such a
 // command concerns only its connection, so a gateway does not forward it, and a resend executes it.

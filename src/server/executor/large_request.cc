@@ -33,7 +33,7 @@ bool LargeRequest::parse(const commands::CommandTable& table) {
 void LargeRequest::compute_key_slots(const commands::CommandTable& table) {
   resp::Arguments command = arguments_;
   try {
-    if (spec_->has_flag(kHasToken)) command = parse_token_request(command, {}).command;
+    if (spec_->has_flag(kHasToken)) command = parse_token_request(command).command;
   } catch (const commands::CommandError&) {
     return;  // The execution reports the error.
   }

@@ -192,17 +192,6 @@ void execute_nested_commands(const CommandContext& context, std::size_t first_in
   execute_replicated(context, *commands);
 }
 
-void check_cluster_version(const CommandContext& context) {
-  ClusterVersion version = ClusterVersion::k1;
-  context.environment.use_session([&](Environment& session) {
-    version =
-        static_cast<ClientEnvironment&>(session).get_port_executor().get_topology().cluster_version;
-  });
-  if (version >= ClusterVersion::k2) return;
-  throw_error("ERR a live migration needs cluster version {}; finalize the upgrade first",
-              get_version_number(ClusterVersion::k2));
-}
-
 // Replaces the control entry if it has the expected value, and replies with its value afterwards.
 void execute_swap(CommandContext& context) {
   store::Key key =
@@ -212,7 +201,6 @@ void execute_swap(CommandContext& context) {
   if (current != context.arguments[3] || current == next) {
     return context.reply.write_bulk_string(current);
   }
-  if (!key.exists()) check_cluster_version(context);
   if (next.empty()) {
     context.transaction.delete_key(key);
   } else {
@@ -222,7 +210,6 @@ void execute_swap(CommandContext& context) {
 }
 
 void execute_begin(CommandContext& context) {
-  check_cluster_version(context);
   store::Transaction& transaction = context.transaction;
   const std::uint64_t migration_id = parse_number(context, kMigrationIdIndex);
   SlotEntry entry(context);

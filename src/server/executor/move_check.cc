@@ -29,7 +29,7 @@ void add_command(const CommandSpec& spec, Arguments arguments, ShardScope& scope
 // Returns no arguments for an invalid request, and with IFWATCHED, which detects moves by itself.
 Arguments find_wrapped_command(Arguments arguments) {
   try {
-    const TokenRequest token = parse_token_request(arguments, kNewestClusterVersion);
+    const TokenRequest token = parse_token_request(arguments);
     return token.watched_key ? Arguments() : token.command;
   } catch (const commands::CommandError&) {
     return {};

@@ -22,10 +22,10 @@ class OwnedRequest {
     watched_key_ = request.token->watched_key;
     token_ = {.name = token_name_,
               .lifetime_seconds = request.token->lifetime_seconds,
-              .cluster_version = request.token->cluster_version,
               .stores_reply = request.token->stores_reply,
               .watched_key = watched_key_,
-              .user_name = user_name_};
+              .user_name = user_name_,
+              .may_use_all_keys = request.token->may_use_all_keys};
     request_.token = &token_;
   }
   OwnedRequest(const OwnedRequest&) = delete;

@@ -56,10 +56,7 @@ bool is_removal(std::uint32_t flags) {
 
 // The last reports of the copies' nodes can include freed pages, so reservations decide instead.
 std::uint64_t get_max_result_bytes(const PortExecutor& port) {
-  const bool has_reservations = port.get_topology().cluster_version >= ClusterVersion::k2;
-  return has_reservations && port.get_available_memory_bytes() > 0
-             ? port.get_available_data_bytes()
-             : port.get_available_memory_bytes();
+  return port.get_available_memory_bytes() > 0 ? port.get_available_data_bytes() : 0;
 }
 
 SpaceDecision get_decision(const RemoteReservation& reservation, std::uint64_t needed_bytes,

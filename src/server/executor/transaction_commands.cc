@@ -31,13 +31,12 @@ const CommandSpec& resolve_wrapped_command(ClientExecutor& client, Arguments arg
   return *spec;
 }
 
-ClusterVersion get_cluster_version(const ClientExecutor& client) {
-  return client.get_port_executor().get_topology().cluster_version;
-}
-
 TokenRequest parse_client_token(const ClientExecutor& client, Arguments arguments) {
-  TokenRequest token = parse_token_request(arguments, get_cluster_version(client));
-  if (client.get_user() != nullptr) token.user_name = client.get_user()->get_name();
+  TokenRequest token = parse_token_request(arguments);
+  if (const User* user = client.get_user()) {
+    token.user_name = user->get_name();
+    token.may_use_all_keys = user->may_use_all_keys();
+  }
   return token;
 }
 
@@ -163,18 +162,17 @@ void execute_tokenset(CommandContext& context) {
     expected_deadline = parse_integer_in_range(reader.read_next(), 0, INT64_MAX);
   const bool is_fence = reader.accept_keyword("fence");
   reader.expect_end();
-  std::uint8_t max_version = 0;
-  context.environment.use_session([&](Environment& session) {
-    max_version = get_token_version(get_cluster_version(static_cast<ClientExecutor&>(session)));
-    if (is_fence)
+  if (is_fence) {
+    context.environment.use_session([](Environment& session) {
       static_cast<ClientExecutor&>(session).get_port_executor().get_watches().record_shard_change();
-  });
+    });
+  }
   const TokenValue value = TokenValue::decode(bytes);
   if ((name.size() != kTokenHashBytes && !TokenReference::decode(name)) ||
-      value.version < TokenValue::kUnscopedVersion || value.version > max_version ||
+      value.version < TokenValue::kUnscopedVersion || value.version > TokenValue::kNewestVersion ||
       value.scope.size() % TokenScope::get_hash_bytes(value.version) != 0) {
     throw_error("ERR expected a name of {} bytes and a token of format {} to {}", kTokenHashBytes,
-                TokenValue::kUnscopedVersion, max_version);
+                TokenValue::kUnscopedVersion, TokenValue::kNewestVersion);
   }
   context.environment.add_byte_work(bytes.size());
   store::Key key = context.transaction.open_token(get_key_slot(context.arguments[1]), name);

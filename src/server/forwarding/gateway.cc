@@ -217,7 +217,6 @@ void Gateway::send_probe() {
   const std::int64_t interval_bytes = get_probe_interval_bytes();
   const auto byte_count = static_cast<std::uint64_t>(
       interval_bytes - std::exchange(bytes_until_probe_, interval_bytes));
-  if (!has_version_3_primary_) return;
   probed_bytes_ += byte_count;
   link_->send_item(stream_number_, {.type = ItemType::kProbe, .value = byte_count});
 }
@@ -247,7 +246,6 @@ bool Gateway::handle_item(const Item& item) {
       state_ = State::kFenced;
       opened_fence_lsn_ = item.value;
       has_version_4_primary_ = item.sequence >= std::to_underlying(ClusterVersion::k4);
-      has_version_3_primary_ = item.sequence >= std::to_underlying(ClusterVersion::k3);
       try_activate_stream();
       return true;
     case ItemType::kCloseStream:

@@ -66,8 +66,6 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   // Only an active stream carries requests.
   bool is_active() const { return state_ == State::kActive; }
   bool has_version_4_primary() const { return has_version_4_primary_; }
-  // Returns whether the stream's primary understands the items of ClusterVersion::k3.
-  bool has_version_3_primary() const { return has_version_3_primary_; }
   // Returns whether the clients wait for a stream because of a failure or a change of primary.
   bool is_interrupted() const { return is_interrupted_; }
   // Counts the requests to open a stream.
@@ -144,7 +142,6 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   PortExecutor& port_;
   State state_ = State::kClosed;
-  bool has_version_3_primary_ = false;
   bool is_interrupted_ = false;
   bool has_version_4_primary_ = false;
   std::uint64_t open_count_ = 0;

@@ -217,8 +217,7 @@ GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::opt
 
 void GatewayClient::forbid_messages(SequenceNumber sequence) {
   requests_[sequence - first_sequence_].follows_failed_write = true;
-  if (is_known_to_primary_ && gateway_.has_version_3_primary())
-    gateway_.send_item({ItemType::kFollowsFailedWrite, index_, sequence});
+  if (is_known_to_primary_) gateway_.send_item({ItemType::kFollowsFailedWrite, index_, sequence});
 }
 
 void GatewayClient::forbid_messages_of_later_requests() {
@@ -290,13 +289,9 @@ void GatewayClient::flush(bool is_output_full) {
   }
 }
 
-// A primary of release 0.3 learns of it only when the session closes.
 void GatewayClient::report_end_of_input() {
-  if (!gateway_.has_version_3_primary()) {
-    if (blocked_sequence_ == first_sequence_) withheld_sequence_ = first_sequence_;
-  } else if (!std::exchange(has_sent_end_of_input_, true)) {
+  if (!std::exchange(has_sent_end_of_input_, true))
     gateway_.send_item({ItemType::kEndOfInput, index_});
-  }
 }
 
 // A former gateway may lose its copy, and with it the reply. Only the primary can tell whether the
@@ -394,7 +389,7 @@ bool GatewayClient::handle_item(const Item& item) {
       handle_reply(item);
       return true;
     case ItemType::kReplyPart:
-      return handle_reply_part(item.payload, gateway_.has_version_3_primary() ? item.value : 0);
+      return handle_reply_part(item.payload, item.value);
     case ItemType::kBlocked:
       handle_blocking(item);
       return true;
@@ -599,9 +594,8 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
       resp::ReplyWriter(refusal, client_.get_reply().get_protocol()).write_null_array();
       reply = refusal;
     }
-  } else if (request.has_tracked_script &&
-             !(gateway_.is_active() && gateway_.has_version_3_primary())) [[unlikely]] {
-    // Neither the log nor a primary of release 0.3 tells which keys the script has used.
+  } else if (request.has_tracked_script && !gateway_.is_active()) [[unlikely]] {
+    // The log does not tell which keys the script has used.
     has_unknown_writes = request.may_write;
     client_.find_tracker()->send_invalidation(std::nullopt);
   }

@@ -148,7 +148,7 @@ class GatewayClient {
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
   Request* add_request(std::uint32_t flags, std::optional<Slot> slot);
   // Makes the primary refuse the request if it publishes. If the primary has executed it already,
-  // or runs release 0.3, its messages are dropped here.
+  // its messages are dropped here.
   [[gnu::cold]] void forbid_messages(SequenceNumber sequence);
   // Calls forbid_messages() for each request behind the oldest.
   [[gnu::cold]] void forbid_messages_of_later_requests();

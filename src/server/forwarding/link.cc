@@ -95,10 +95,7 @@ Status Link::handle_frame(std::string_view frame) {
 
 bool Link::accept_stream(StreamNumber number, const Item& item) {
   const Result<StreamRequest> request = decode<StreamRequest>(item.payload);
-  // Release 0.3 uses both parities, on links on which the accepting end opens no stream.
-  const bool may_collide =
-      number % 2 == next_number_ % 2 && next_number_ != std::to_underlying(End::kAccepting);
-  if (!acceptor_ || !request || may_collide) return false;
+  if (!acceptor_ || !request || number % 2 == next_number_ % 2) return false;
   last_receiver_ = {};
   if (!acceptor_(*this, number, static_cast<ShardId>(item.value), *request)) close_stream(number);
   return true;

@@ -42,7 +42,7 @@ inline bool is_publisher_refusal(std::string_view error_reply) {
 }
 
 // Each comment names the fields of Item that the type uses. The numbers of the types are released,
-// and release 0.3 closes a link on which it receives an unknown one.
+// and a node closes a link on which it receives an unknown one.
 enum class ItemType : std::uint8_t {
   // --- From the gateway ---
   kOpenStream,  // `payload` is a StreamRequest.
@@ -60,10 +60,9 @@ enum class ItemType : std::uint8_t {
 
   // --- From the primary ---
   // The fence record has committed at the LSN `value`. `sequence` is the newest ClusterVersion that
-  // the primary supports, or 0 from release 0.3.
+  // the primary supports.
   kStreamOpened,
-  // `payload` is a part of the reply to `sequence`, and `value` bytes follow it. From release 0.3,
-  // `value` has another meaning.
+  // `payload` is a part of the reply to `sequence`, and `value` bytes follow it.
   kReplyPart,
   // `payload` ends the reply to `sequence`. It may leave once the LSN `value` is durable.
   kReply,
@@ -75,7 +74,7 @@ enum class ItemType : std::uint8_t {
   kOffer,   // `payload` is a log::Offer.
   kEvent,   // `payload` is the Message of a keyspace event.
 
-  // --- From the gateway, to a primary that supports ClusterVersion::k3 ---
+  // --- From the gateway ---
   kProbe,       // It follows `value` bytes of payload. The primary returns it.
   kEndOfInput,  // The client has closed its connection, or at least its sending side.
 
@@ -83,7 +82,7 @@ enum class ItemType : std::uint8_t {
   kScriptReads,  // `payload` is the ScriptReads of the request `sequence`, as of the LSN `value`.
   kExpiry,       // The request `sequence` has deleted expired keys or fields.
 
-  // --- From the gateway, to a primary that supports ClusterVersion::k3 ---
+  // --- From the gateway ---
   // The request `sequence` follows a failed write. This item precedes each kRequests that
   // acknowledges the reply to that write.
   kFollowsFailedWrite,

@@ -162,7 +162,7 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
   void send_placement() {
     const WorkerLinks& links = worker_.get_links();
     io::PeerChannel* const channel = find_channel();
-    if (channel == nullptr || !links.shares_connections_) return;
+    if (channel == nullptr) return;
     channel->send_frame(kPlacementPrefix,
                         encode(ConnectorPlacement{worker_.get_node().self.name, worker_.get_index(),
                                                   links.placement_}));
@@ -255,9 +255,7 @@ void WorkerLinks::send_queued_items() {
 Link::Acceptor WorkerLinks::make_acceptor() {
   return [this](Link& link, StreamNumber number, ShardId shard_id, const StreamRequest& request) {
     ClientPort* const port = worker_.find_port(shard_id);
-    // Nodes of release 0.2 cannot read fences and receipts.
-    return port != nullptr && port->get_topology().cluster_version >= ClusterVersion::k2 &&
-           port->get_primary_streams().accept_stream(link, number, request);
+    return port != nullptr && port->get_primary_streams().accept_stream(link, number, request);
   };
 }
 
@@ -278,7 +276,6 @@ Link* WorkerLinks::find_link(const std::string& node_name, ShardId shard_id) {
 }
 
 void WorkerLinks::connect_in_advance() {
-  if (!shares_connections_) return;
   const control::Topology& topology = *worker_.get_state().topology;
   for (const auto& [shard_id, worker_index] : placement_.worker_indexes) {
     const control::ShardRoute* const route = topology.find_shard(shard_id);
@@ -355,10 +352,7 @@ void WorkerLinks::apply_topology() {
       placement.worker_indexes[copy.shard_id] = *worker_index;
     }
   }
-  const bool shared_connections =
-      std::exchange(shares_connections_, topology.cluster_version >= ClusterVersion::k3);
-  if (std::exchange(placement_, placement) != placement ||
-      shared_connections != shares_connections_) {
+  if (std::exchange(placement_, placement) != placement) {
     for (const auto& [key, link] : incoming_links_) link->send_placement();
     for (const auto& [node_name, peer] : peers_) {
       for (const auto& [worker_index, link] : peer.links) link->send_placement();

@@ -15,7 +15,7 @@ class Worker;
 struct NodeContext;
 
 // Carries the links of one worker: one to each worker of another node with which it shares a shard,
-// and one to itself. From ClusterVersion::k3 on, the node with the lesser name connects in advance,
+// and one to itself. The node with the lesser name connects in advance,
 // and both open their streams on that connection, so that requests and replies share frames. The
 // other connects only without it. While a direct connection is down, the link leads through a
 // LinkProxy in the third site.
@@ -67,8 +67,7 @@ class WorkerLinks {
     bool operator==(const Placement&) const = default;
   };
 
-  // From ClusterVersion::k3 on, the connecting worker sends this at the same times, except to a
-  // proxy.
+  // The connecting worker sends this at the same times, except to a proxy.
   struct ConnectorPlacement {
     std::string node_name;
     std::size_t sender_index = 0;
@@ -97,7 +96,6 @@ class WorkerLinks {
   io::IterationHook flush_hook_;
   io::Timer deferred_flush_timer_;
   Placement placement_;
-  bool shares_connections_ = false;  // The cluster has ClusterVersion::k3.
   std::unique_ptr<LocalLink> local_gateway_end_;
   std::unique_ptr<LocalLink> local_primary_end_;
   std::map<std::string, Peer> peers_;

@@ -34,17 +34,12 @@ void CompressionJob::run_step() {
 CompressionJob::Progress CompressionJob::run_compressor(ClientPort& port) {
   const shard::Shard* const shard = port.find_shard();
   store::Database* const database = shard == nullptr ? nullptr : shard->find_database();
-  // Until an upgrade is finalized, the data must fit a node that goes back to the earlier release.
-  if (database == nullptr || worker_.get_state().topology->cluster_version < ClusterVersion::k2) {
-    return Progress::kIdle;
-  }
+  if (database == nullptr) return Progress::kIdle;
   store::KeyCompressor& compressor = database->get_compressor();
   NodeContext& node = worker_.get_node();
   const bool is_enabled = node.compression.is_enabled;
   if (!is_enabled && database->get_statistics().compressed_key_count == 0) return Progress::kIdle;
   node.compression.trainer.set_time(get_unix_milliseconds());
-  node.compression.allows_field_deadlines =
-      worker_.get_state().topology->cluster_version >= ClusterVersion::k3;
   compressor.set_context(node.compression);
   const Progress progress = compressor.run_step(MonotonicClock::now());
   if (!is_enabled) compressor.allow_all_promotions();

@@ -67,8 +67,7 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
       writer_(shard.get_database(),
               {.partition_count = shard::kSnapshotPartitionCount,
                .section_bytes = select_section_bytes(options.max_memory_bytes),
-               .step_cost_bytes = kStepCostBytes,
-               .cluster_version = shard.get_cluster_version()}),
+               .step_cost_bytes = kStepCostBytes}),
       uploader_(std::move(options)),
       step_job_(loop.get_background_scheduler(), [this] { resume(); }),
       poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {

@@ -313,16 +313,6 @@ void compress_value(ValueType type, std::string_view serialized, std::size_t unc
   write_masked_digest(compute_serialized_digest(type, serialized), offset, output);
 }
 
-std::string_view convert_block_to_version_1(std::string_view block) {
-  thread_local std::string output;
-  ByteReader reader(block);
-  output.assign(sizeof(std::uint64_t), '\0');
-  ByteWriter(output).write_varint(BlockHeader::read_from(reader).logical_bytes);
-  output.append(reader.get_remaining());
-  write_masked_digest(CompressedValue{.block = block}.compute_digest(), 0, output);
-  return output;
-}
-
 std::string_view convert_block_from_version_1(std::string_view block, std::string_view key_name) {
   thread_local std::string output;
   ByteReader reader(block);

@@ -80,10 +80,8 @@ void serialize_value(const Entry& entry, std::string& output);
 // Appends the CompressedValue::block of a serialized value.
 void compress_value(ValueType type, std::string_view serialized, std::size_t uncompressed_bytes,
                     const FrameEncoder& encoder, std::string& output);
-// A block of version 1 has only the digest and `logical_bytes` in its header. Both conversions keep
-// the result of compute_digest(), and return bytes that are valid until the thread's next call.
-// Precondition: `block` has no field deadlines.
-std::string_view convert_block_to_version_1(std::string_view block);
+// A block of version 1 has only the digest and `logical_bytes` in its header. The conversion keeps
+// the result of compute_digest(), and returns bytes that are valid until the thread's next call.
 // `uncompressed_bytes` becomes the size of `key_name` and of the serialized value.
 std::string_view convert_block_from_version_1(std::string_view block, std::string_view key_name);
 // Returns the block of a list with the order digest that version 1 lacks, or nothing if the block

@@ -25,8 +25,6 @@ struct CompressionContext {
   // Otherwise only the values with an expired dictionary are compressed.
   bool is_enabled = true;
 
-  // Below ClusterVersion::k3, a snapshot would hold such a hash expanded.
-  std::atomic<bool> allows_field_deadlines = true;
   std::atomic<MemoryPressure> pressure = MemoryPressure::kNone;
   // Expansions raise `pressure` themselves once they have taken this much, because the thread that
   // measures the memory can be late.

@@ -256,10 +256,6 @@ void KeyCompressor::offer_entry(TableId table, Entry& entry, const Policy& polic
       state_.undo_log.find_newest(location) != nullptr) {
     return;
   }
-  if (value != nullptr && value->has_field_deadlines() && context_ != nullptr &&
-      !context_->allows_field_deadlines) {
-    return;
-  }
   entry.set_age(Entry::kMaxAge);
   const std::size_t memory_bytes = get_entry_memory_bytes(entry);
   if (!policy.is_large_enough(entry.get_type(), memory_bytes) ||

@@ -227,12 +227,10 @@ class SnapshotWriter::Implementation final : public MutationListener {
   }
 
   // Returns the cost. The sections of a slot move become log records, which hold no compressed
-  // value. A block of version 1 holds no field deadlines.
+  // value.
   std::size_t write_compressed_key(Partition& partition, const KeyLocation& location,
                                    const Entry& entry) {
-    const bool needs_version_1 = options_.cluster_version < ClusterVersion::k3;
-    if (options_.slots || (needs_version_1 &&
-                           BlockHeader::from_entry(entry).earliest_field_deadline != kNoDeadline)) {
+    if (options_.slots) {
       Entry* const expanded = create_expanded_entry(entry, state_->allocator);
       const std::size_t cost = write_key(partition, location, *expanded);
       state_->allocator.release(expanded);
@@ -243,16 +241,9 @@ class SnapshotWriter::Implementation final : public MutationListener {
     if (dictionary != nullptr && written_dictionary_ids_.insert(dictionary_id).second) {
       partition.output.write(effect::DefineDictionary{dictionary->get_bytes()});
     }
-    if (needs_version_1) {
-      partition.output.write(
-          location.table, location.name,
-          effect::SetCompressed<1>{type, dictionary_id, convert_block_to_version_1(block),
-                                   entry.get_deadline()});
-    } else {
-      partition.output.write(
-          location.table, location.name,
-          effect::SetCompressed<2>{type, dictionary_id, block, entry.get_deadline()});
-    }
+    partition.output.write(
+        location.table, location.name,
+        effect::SetCompressed<2>{type, dictionary_id, block, entry.get_deadline()});
     return block.size();
   }
 

@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "base/cluster_version.h"
 #include "base/slot.h"
 #include "store/database.h"
 #include "store/snapshot/section_builder.h"
@@ -20,8 +19,6 @@ struct SnapshotOptions {
   std::size_t max_immediate_value_bytes = 64 * kKiB;
   // A step ends after this much work, in bytes written. The default takes about 100 microseconds.
   std::size_t step_cost_bytes = 192 * kKiB;
-  // The snapshot has only the effects of this version.
-  ClusterVersion cluster_version = kNewestClusterVersion;
 };
 
 // Serializes a Database as it was at the writer's construction (the cut), in short steps between

@@ -1,6 +1,6 @@
-"""Finalization is refused for a minute after a backup process of release 0.3.0 has run.
+"""Finalization is refused for a minute after a backup process of release 0.4.0 has run.
 
-1. The nodes are upgraded. A backup of 0.3.0 runs with `--interval 30s`.
+1. The nodes are upgraded. A backup of 0.4.0 runs with `--interval 30s`.
 2. The log nodes restart, one at a time (the trigger).
 3. `finalize-upgrade` must be refused.
 """
@@ -26,7 +26,7 @@ def main():
     with UpgradedCluster() as cluster, Archive(cluster) as archive:
         cluster.is_upgraded = True
         restart_nodes(cluster, [*LOG_NODES, *DATA_NODES])
-        with archive.run_backup(interval="30s", executable=RELEASED_KEELKV["0.3.0"]):
+        with archive.run_backup(interval="30s", executable=RELEASED_KEELKV["0.4.0"]):
             wait_until(archive.get_times, 90, "the first restorable time")
             if not IS_CONTROL:
                 restart_nodes(cluster, LOG_NODES)

@@ -1,4 +1,4 @@
-"""Runs late_unconditional_put_reverts_catalog with a first backup of release 0.3.0."""
+"""Runs late_unconditional_put_reverts_catalog with a first backup of release 0.4.0."""
 
 from harness.paths import RELEASED_KEELKV
 from regression.backup.late_put import check_late_put
@@ -7,7 +7,7 @@ from regression.scenario import run_main
 
 
 def main():
-    return check_late_put(UpgradedCluster, RELEASED_KEELKV["0.3.0"])
+    return check_late_put(UpgradedCluster, RELEASED_KEELKV["0.4.0"])
 
 
 run_main(main)

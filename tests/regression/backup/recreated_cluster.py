@@ -1,11 +1,10 @@
 """Creates a cluster again while its backup keeps running."""
 
 import contextlib
-import signal
 import time
 
 from regression.backup.backup_helpers import Archive, call_checked, create_router, list_keys
-from regression.scenario import IS_CONTROL, Cluster, Connection, run_keelkv, wait_until
+from regression.scenario import IS_CONTROL, Cluster, run_keelkv, wait_until
 
 
 def write_keys(cluster, prefix, key_count):
@@ -14,17 +13,15 @@ def write_keys(cluster, prefix, key_count):
         call_checked(router, "SET", f"{prefix}:{index}", index)
 
 
-def check_recreated_cluster(cluster, pauses_backup=False):
+def check_recreated_cluster(cluster):
     with cluster, Archive(cluster) as archive, Cluster(1, base_port=9000) as target:
         with contextlib.ExitStack() as backups:
-            backup = backups.enter_context(archive.run_backup())
+            backups.enter_context(archive.run_backup())
             write_keys(cluster, "old", 20)
             archive.wait_until_archived()
             cluster.run_local("wipe", "a", "b", "c")
             if IS_CONTROL:
                 backups.close()
-            elif pauses_backup:
-                backup.send_signal(signal.SIGSTOP)
             cluster.run_local("start", "a", "b", "c")
             wait_until(
                 lambda: run_keelkv(
@@ -38,10 +35,6 @@ def check_recreated_cluster(cluster, pauses_backup=False):
             if IS_CONTROL:
                 backups.enter_context(archive.run_backup())
             write_keys(cluster, "new", 100)
-            if pauses_backup:
-                for index in range(3):  # The new system log reaches the end of the old one.
-                    call_checked(Connection(cluster.address), "ACL", "SETUSER", f"user{index}")
-                backup.send_signal(signal.SIGCONT)
             time.sleep(3)
         status = archive.run_status()
         result = archive.restore(target.address, check=False)

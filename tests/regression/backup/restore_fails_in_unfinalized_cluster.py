@@ -1,7 +1,7 @@
 """A restore must write nothing to a cluster that cannot store the archived tokens yet.
 
 1. Archive a cluster with two shards, which have keys. Only the second has an idempotency token.
-2. Upgrade every node of an empty 0.3.0 cluster. Only the control finalizes the upgrade.
+2. Upgrade every node of an empty 0.4.0 cluster. Only the control finalizes the upgrade.
 3. A restore and a repair must each succeed, or name `finalize-upgrade` and write nothing. A repair
    of a slot without tokens must succeed.
 4. After the finalization, the restore must succeed, and a resend must not pay again.
@@ -49,7 +49,7 @@ def main():
         restore_time = mark_time()
         archive.run_backup_once()
         source.run_local("down")
-        with Deployment(1, executable=RELEASED_KEELKV["0.3.0"]) as target:
+        with Deployment(1, executable=RELEASED_KEELKV["0.4.0"]) as target:
             for name in NODE_NAMES:
                 target.restart_node(name, EXECUTABLE)
             if IS_CONTROL:

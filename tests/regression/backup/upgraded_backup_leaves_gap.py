@@ -1,6 +1,6 @@
-"""Replacing a backup process of release 0.3.0 leaves no gap in the archive.
+"""Replacing a backup process of release 0.4.0 leaves no gap in the archive.
 
-1. The nodes are upgraded. A backup of 0.3.0 holds their logs, and is stopped with SIGTERM.
+1. The nodes are upgraded. A backup of 0.4.0 holds their logs, and is stopped with SIGTERM.
 2. A client writes 30 keys, and one of two shards is removed.
 3. The new backup starts. The time after those writes must be restorable.
 The control stops the old backup with SIGKILL.
@@ -20,7 +20,7 @@ def main():
             cluster.run_local("kill", name)
             cluster.run_local("start", name)
             cluster.wait_until_healthy()
-        with archive.run_backup(executable=RELEASED_KEELKV["0.3.0"]) as backup:
+        with archive.run_backup(executable=RELEASED_KEELKV["0.4.0"]) as backup:
             wait_until(archive.get_times, 40, "the first round")
             archive.wait_until_archived()
             if IS_CONTROL:

@@ -1,4 +1,4 @@
-"""A SCAN across a password change, in a cluster whose upgrade from 0.3.0 is not finalized."""
+"""A SCAN across a password change, in a cluster whose upgrade from 0.4.0 is not finalized."""
 
 import tempfile
 from pathlib import Path
@@ -43,7 +43,7 @@ def check_scan_after_password_change(restarts):
         password_path.write_text("old-password\n")
         with LocalCluster(
             Path(directory) / "cluster",
-            executable=RELEASED_KEELKV["0.3.0"],
+            executable=RELEASED_KEELKV["0.4.0"],
             settings={"security.password_file": password_path},
             fixed_base_port=7000,
         ) as cluster:

@@ -1,6 +1,6 @@
 """Runs forced_recovery_of_move_target_leaves_slots_unserved before an upgrade is finalized.
 
-Release 0.3.0 reshards, and this release forces the recovery. The slots must also be served after a
+Release 0.4.0 reshards, and this release forces the recovery. The slots must also be served after a
 rollback of the data nodes.
 """
 

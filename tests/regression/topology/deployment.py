@@ -15,7 +15,6 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from harness.paths import RELEASED_KEELKV
 from harness.processes import is_process_running
 from regression.scenario import (
     EXECUTABLE,
@@ -28,7 +27,6 @@ from regression.scenario import (
     wait_until,
 )
 
-PREVIOUS_EXECUTABLE = RELEASED_KEELKV["0.2.0"]
 FIRST_EXTRA_PORT = 9000
 os.environ.update(KEELKV_RELAY_THREADS="1", KEELKV_RELAY_SPIN_US="0")
 

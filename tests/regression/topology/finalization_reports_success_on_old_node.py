@@ -1,6 +1,6 @@
-"""`cluster finalize-upgrade` must be refused while a node runs 0.3.0.
+"""`cluster finalize-upgrade` must be refused while a node runs 0.4.0.
 
-1. Start 0.3.0, and upgrade every node but data-a1.
+1. Start 0.4.0, and upgrade every node but data-a1.
 2. Run `cluster finalize-upgrade` of the new release with the address of data-a1. The control uses
    that of data-b1.
 """
@@ -11,7 +11,7 @@ from regression.scenario import EXECUTABLE, IS_CONTROL, run_main
 
 
 def main():
-    with Deployment(1, executable=RELEASED_KEELKV["0.3.0"]) as cluster:
+    with Deployment(1, executable=RELEASED_KEELKV["0.4.0"]) as cluster:
         for name in ("log-a1", "log-b1", "data-b1", "log-c1", "data-c1"):
             cluster.restart_node(name, EXECUTABLE)
         address = cluster.get_address("data-b1" if IS_CONTROL else "data-a1")

@@ -1,6 +1,6 @@
-"""Through an upgraded node, a forced recovery keeps the replicas' state beside nodes of 0.3.0.
+"""Through an upgraded node, a forced recovery keeps the replicas' state beside nodes of 0.4.0.
 
-1. Start 0.3.0, and upgrade data-b1 alone. Stop log-c1, write 50 keys and create a user.
+1. Start 0.4.0, and upgrade data-b1 alone. Stop log-c1, write 50 keys and create a user.
 2. Wipe log-a1 and log-b1, start all log nodes, and force the recovery through data-b1.
 3. The command must succeed, and the keys and the user must exist.
 """
@@ -13,7 +13,7 @@ KEYS = [f"key:{index}" for index in range(50)]
 
 
 def main():
-    with Deployment(2, executable=RELEASED_KEELKV["0.3.0"]) as cluster:
+    with Deployment(2, executable=RELEASED_KEELKV["0.4.0"]) as cluster:
         cluster.restart_node("data-b1", EXECUTABLE)
         address = cluster.get_address("data-b1")
         cluster.run_local("kill", "log-c1")

@@ -1,6 +1,6 @@
-"""During an upgrade from 0.3.0, a revocation must hold on every node once it is acknowledged.
+"""During an upgrade from 0.4.0, a revocation must hold on every node once it is acknowledged.
 
-1. Start 0.3.0, and upgrade sites a and b. The control upgrades site c too.
+1. Start 0.4.0, and upgrade sites a and b. The control upgrades site c too.
 2. Restart nodes until the controller is in an upgraded site. The user "reader" connects to the
    other upgraded site.
 3. Isolate that site, and two seconds later delete the user.
@@ -14,7 +14,7 @@ from regression.topology.deployment import Deployment
 from regression.scenario import EXECUTABLE, IS_CONTROL, Connection, SetupError, run_main
 
 
-PREVIOUS_EXECUTABLE = RELEASED_KEELKV["0.3.0"]
+PREVIOUS_EXECUTABLE = RELEASED_KEELKV["0.4.0"]
 
 
 def get_controller(cluster):

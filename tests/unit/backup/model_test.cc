@@ -378,8 +378,6 @@ TEST(LogExtentsTest, TailOfAnOlderEpochIsNotAwaited) {
   LogExtents extents{{{{"0", "a"}, {.last_lsn = 9, .last_epoch = 1}},
                       {{"1", "b"}, {.last_lsn = 7, .last_epoch = 2}}}};
   EXPECT_EQ(extents.find_acknowledged_bound(), 7U);
-  extents.members[0].extent.last_epoch = 0;
-  EXPECT_EQ(extents.find_acknowledged_bound(), 9U);
 }
 
 TEST(LogExtentsTest, ArchivedPositionIsComparedWithItsEpoch) {

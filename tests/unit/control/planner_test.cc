@@ -203,13 +203,6 @@ TEST(Planner, RecoveredMapKeepsLogsOfSkippedIdsUntilTheyAreAbandoned) {
   }
 }
 
-TEST(Planner, RecoveredMapAddsNoShardBeforeFinalization) {
-  ModelCluster cluster(1, 1);
-  record_recovery(cluster, kForcedEpoch);
-  cluster.map.apply_change(make_version_entry(kVersionKey, ClusterVersion::k2));
-  EXPECT_THAT(get_error(cluster, SetShardCount{2}), HasSubstr("finalize-upgrade"));
-}
-
 TEST(Planner, RecoveredMapFollowsMovedLog) {
   ModelCluster cluster(1, 2);
   ClusterMap& map = cluster.map;
@@ -226,15 +219,28 @@ TEST(Planner, RecoveredMapFollowsMovedLog) {
   EXPECT_EQ(map.logs.at(0).nodes.front(), "log-a2");
 }
 
-TEST(Planner, RecoveredMapAbandonsShardBeforeFinalization) {
+TEST(Planner, OldMapIsRaisedOnlyWithAllLogNodesAndWithoutOldNodes) {
   ModelCluster cluster(1, 1);
-  cluster.map.apply_change(make_version_entry(kVersionKey, ClusterVersion::k2));
-  cluster.view.nodes.at("log-a1").stored_logs = {0, 1};
-  NodeView& controller = cluster.view.nodes.at(cluster.get_primary(kSystemShardId));
-  controller.supported_version = ClusterVersion::k2;
-  EXPECT_THAT(get_error(cluster, AbandonShard{1}), HasSubstr("upgrade"));
-  controller.supported_version = ClusterVersion::k3;
-  EXPECT_TRUE(cluster.submit_request(AbandonShard{1}));
+  ClusterMap& map = cluster.map;
+  for (const std::string_view key : {kVersionKey, kRequiredVersionKey})
+    map.apply_change(make_version_entry(key, ClusterVersion::k2));
+  const auto apply_plan = [&] {
+    for (const MapChange& change :
+         plan_map_changes(map, {cluster.view, cluster.settings, cluster.now}))
+      map.apply_change(change);
+    return std::pair(map.get_required_version(), map.get_version());
+  };
+  EXPECT_THAT(get_error(cluster, SetShardCount{2}), HasSubstr("start every log node"));
+  cluster.set_reachable("log-c1", false);
+  EXPECT_EQ(apply_plan(), std::pair(ClusterVersion::k2, ClusterVersion::k2));
+  cluster.set_reachable("log-c1", true);
+  cluster.view.nodes.at("data-c1").supported_version = ClusterVersion::k3;
+  EXPECT_EQ(apply_plan(), std::pair(ClusterVersion::k2, ClusterVersion::k2));
+  cluster.set_reachable("data-c1", false);
+  EXPECT_EQ(apply_plan(), std::pair(ClusterVersion::k3, ClusterVersion::k2));
+  for (const char* name : {"log-a1", "log-b1", "log-c1"})
+    cluster.view.nodes.at(name).stored_version = ClusterVersion::k3;
+  EXPECT_EQ(apply_plan(), std::pair(ClusterVersion::k3, ClusterVersion::k3));
 }
 
 TEST(Planner, NodesThatMissedAChangeOfTheDataNodesRemainAMajority) {

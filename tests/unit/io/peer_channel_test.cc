@@ -163,6 +163,21 @@ TEST_F(PeerChannelTest, AgreesOnTheNewestCommonVersionOrRefuses) {
   EXPECT_THAT(send_hello(0, kOldestProtocolVersion - 1).refusal, HasSubstr("protocol versions"));
 }
 
+TEST(PeerVersions, NodeOfUnsupportedReleaseCountsOnlyWhileItKeepsConnecting) {
+  PeerVersions versions;
+  const MonotonicTime start = MonotonicClock::now();
+  const auto refuse = [&](const char* node, Duration elapsed) {
+    versions.record_refusal({.newest_version = kOldestProtocolVersion - 1, .source_node = node},
+                            start + elapsed);
+    return versions.find_unsupported_node(start + elapsed);
+  };
+  EXPECT_EQ(refuse("data-a1", 0s), std::nullopt);
+  EXPECT_EQ(refuse("backup", 2s), std::nullopt);
+  EXPECT_EQ(refuse("data-a1", 3s), "data-a1");
+  EXPECT_EQ(versions.find_unsupported_node(start + 10s), std::nullopt);
+  EXPECT_EQ(refuse("data-a1", 11s), std::nullopt);
+}
+
 TEST_F(PeerChannelTest, MutualTlsAdmitsOnlyATrustedCertificate) {
   const TlsOptions trusted = create_certificate("trusted");
   server_context_.tls = TlsContext::load(trusted).value();

@@ -102,7 +102,7 @@ TEST_F(ElectionTest, MovedMemberSupersedesAnyLaterGenerationOfFormerNode) {
   EXPECT_TRUE(supersedes(moved, {{"log-b", "b"}, 201, election.get_epoch() + 1}));
 }
 
-TEST(ReportedMemberships, FailedMoveCountsOnlyOnMemberOfUnfinalizedCluster) {
+TEST(ReportedMemberships, FailedMoveDoesNotCount) {
   LogStatus elected;
   elected.state.followed_epoch = 6;
   elected.state.membership = make_membership();
@@ -114,10 +114,6 @@ TEST(ReportedMemberships, FailedMoveCountsOnlyOnMemberOfUnfinalizedCluster) {
             elected.state.membership);
   EXPECT_EQ(merge_reported_memberships({{{"log-b", &outdated}, {"log-a", &elected}}}),
             elected.state.membership);
-  // A member of release 0.2.0 would refuse a candidate that does not know its view.
-  EXPECT_EQ(merge_reported_memberships({{{"log-b", &outdated}, {"log-a", &elected}}},
-                                       /*drops_failed_moves=*/false),
-            outdated.state.membership);
 }
 
 }  // namespace

@@ -107,14 +107,6 @@ TEST_F(LinkTest, StreamsOfBothEndsStaySeparate) {
   EXPECT_FALSE(connecting_end.handle_frame(frame));
 }
 
-TEST_F(LinkTest, AcceptsTheEvenStreamNumbersOfRelease03) {
-  ScriptedLink previous_end({}, Link::End::kAccepting);
-  previous_end.send_item(previous_end.open_stream(kServedShardId, {}, gateway),
-                         {.type = ItemType::kRequests, .payload = "forward"});
-  ASSERT_TRUE(primary_end.handle_frame(previous_end.take_frame()));
-  EXPECT_THAT(primary.events, ElementsAre("forward"));
-}
-
 // A stream to a primary is open.
 struct PrimaryStreamTest : testing::Test {
   PrimaryStreamTest() { exchange_frames(); }

@@ -79,9 +79,9 @@ class CompressionTest : public testing::Test {
   }
 
   // Destroys the database and its dictionaries.
-  std::vector<SnapshotSection> take_snapshot(ClusterVersion version = kNewestClusterVersion) {
+  std::vector<SnapshotSection> take_snapshot() {
     std::vector<SnapshotSection> sections;
-    SnapshotWriter writer(*database_, {.partition_count = 2, .cluster_version = version});
+    SnapshotWriter writer(*database_, {.partition_count = 2});
     while (!writer.is_complete()) writer.run_step();
     while (auto section = writer.take_section()) sections.push_back(*std::move(section));
     database_ = std::make_unique<Database>();
@@ -489,30 +489,7 @@ TEST_F(CompressionTest, KeysThatChangeDuringASnapshotOrMoveAreCompressedAgain) {
   }
 }
 
-TEST_F(CompressionTest, SnapshotOfClusterVersion2HasOnlyItsEffects) {
-  write_records();
-  execute("hash", [](Transaction& transaction, Key& key) {
-    transaction.set_field(key, "field", std::string(10'000, 'v'), 4'102'444'800'000);
-  });
-  advance_time(1min);
-  ASSERT_EQ(count_compressed_keys(), kKeyCount + 1);
-  const std::uint64_t digest = database_->get_digest();
-  SnapshotVerifier verifier;
-  for (const SnapshotSection& section : take_snapshot(ClusterVersion::k2)) {
-    EffectReader reader(section.effects);
-    for (KeyedEffect next; reader.read_next(next);)
-      ASSERT_FALSE(std::holds_alternative<effect::SetCompressed<2>>(next.effect));
-    ASSERT_TRUE(verifier.add_section(section.effects));
-    ASSERT_TRUE(database_->load_snapshot_section(section.effects));
-  }
-  ASSERT_TRUE(database_->finish_loading());
-  EXPECT_TRUE(verifier.finish(digest));
-  EXPECT_EQ(database_->get_digest(), digest);
-  EXPECT_EQ(count_compressed_keys(), kKeyCount);
-  check_records();
-}
-
-TEST_F(CompressionTest, ListOrderSurvivesCompressionAndASnapshotOfClusterVersion2) {
+TEST_F(CompressionTest, ListOrderSurvivesCompressionAndASnapshot) {
   const auto write_list = [this](std::string_view letters) {
     execute("list", [&](Transaction& transaction, Key& key) {
       transaction.delete_key(key);
@@ -526,7 +503,7 @@ TEST_F(CompressionTest, ListOrderSurvivesCompressionAndASnapshotOfClusterVersion
   const std::uint64_t digest = database_->get_ordered_digest();
   advance_time(2min);
   ASSERT_EQ(count_compressed_keys(), 1);
-  for (const SnapshotSection& section : take_snapshot(ClusterVersion::k2))
+  for (const SnapshotSection& section : take_snapshot())
     ASSERT_TRUE(database_->load_snapshot_section(section.effects));
   ASSERT_TRUE(database_->finish_loading());
   EXPECT_EQ(count_compressed_keys(), 1);
