@@ -146,6 +146,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No backup is running."
+      - alert: KeelKVArchiveHoldIdle
+        expr: max(keelkv_log_idle_archive_holds) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An archive without a running backup makes the logs grow. See the cluster status."
       - alert: KeelKVBackupDamaged
         expr: keelkv_backup_damaged_shards > 0
         labels: {severity: critical}

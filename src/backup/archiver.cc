@@ -45,6 +45,14 @@ bool is_log_needed(const ShardArchive& shard) {
   return !shard.removal_time || shard.spans.back().complete_until < *shard.removal_time - 1;
 }
 
+// Returns the last lost entry that no archived snapshot contains, or 0.
+Lsn find_required_snapshot_lsn(const ShardArchive& shard) {
+  if (shard.damage.entries.empty() || shard.removal_time) return 0;
+  const Lsn lsn = std::ranges::max(shard.damage.entries, {}, &LostEntries::last_lsn).last_lsn;
+  const std::vector<ReplayBase> bases = list_replay_bases(shard);
+  return bases.empty() || bases.back().get_lsn() < lsn ? lsn : Lsn();
+}
+
 std::set<io::PeerAddress> list_mapped_log_nodes(const control::ClusterMap& map) {
   std::set<io::PeerAddress> nodes;
   for (const auto& [name, node] : map.nodes) {
@@ -92,7 +100,9 @@ Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions option
 Archiver::~Archiver() {
   stop_source_.request_stop();
   if (!trim_hold_ || !options_.releases_trim_hold) return;
-  send_trim_hold(log_nodes_, list_log_nodes(), {.reader_id = id_, .is_released = true});
+  log::HoldTrimming release = *trim_hold_;
+  release.is_released = true;
+  send_trim_hold(log_nodes_, list_log_nodes(), release);
 }
 
 void Archiver::renew_trim_hold() {
@@ -149,6 +159,7 @@ Status Archiver::run_round_ignoring_damage() {
   collect_background_results();
   const Status cluster_status = archive_cluster();
   KEELKV_RETURN_IF_ERROR(is_cluster_identified_ ? write_catalog() : cluster_status);
+  update_trim_hold();
   // Verification continues while the cluster is unavailable, which is when the archive matters.
   const Status background_status = start_background_work();
   KEELKV_RETURN_IF_ERROR(cluster_status);
@@ -290,6 +301,7 @@ Status Archiver::begin_archive(UnixMilliseconds now) {
 
 Status Archiver::write_catalog() {
   catalog_.writer_id = id_;
+  if (catalog_.archive_id == 0) catalog_.archive_id = generate_random_integer() | 1;
   expected_writer_ids_.insert(catalog_.writer_id);
   is_archive_writable_ = false;
   KEELKV_RETURN_IF_ERROR(archive_.write_catalog(catalog_));
@@ -314,8 +326,14 @@ std::set<io::PeerAddress> Archiver::list_log_nodes() const {
 
 std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog) const {
   if (!is_archive_writable_) return std::nullopt;
-  log::HoldTrimming hold{.reader_id = id_};
+  log::HoldTrimming hold{
+      .reader_id = id_, .archive_id = catalog.archive_id, .cluster_id = catalog.cluster_id};
+  // A backup of release 0.4 could take over, and would never advance the archive's hold.
+  if (map_.cluster.id == catalog.cluster_id && map_.get_version() >= ClusterVersion::k4)
+    hold.archive_location = options_.hold_location;
   for (const auto& [id, shard] : catalog.shards) {
+    if (const Lsn lsn = find_required_snapshot_lsn(shard); lsn != 0)
+      hold.required_snapshot_lsns[id] = lsn;
     // A removed shard's log may never have two voting members again, so that wait is limited.
     const std::optional<UnixMilliseconds> readable_time =
         shard_archivers_.contains(id) ? shard_archivers_.at(id).get_last_readable_time()

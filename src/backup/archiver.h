@@ -17,6 +17,9 @@ struct ArchiverOptions {
   Duration retention{};  // Zero keeps everything.
   // If false, the hold outlasts the archiver until it expires, so that a restart leaves no gap.
   bool releases_trim_hold = true;
+  // Unless this is empty, the archive gets a log::ArchiveHold with this location. An existing one
+  // advances in either case.
+  std::string hold_location = {};
   // Returns the log nodes that are configured now. It is called when the known ones fail.
   std::function<std::set<io::PeerAddress>()> reload_log_nodes = {};
 };

@@ -92,6 +92,8 @@ struct Catalog {
   std::map<ShardId, ShardArchive> shards;
   // This is the number of the catalog's copy, or 0 if it has none. Archive maintains it.
   std::uint64_t copy_number = 0;
+  // It is random, and identifies the log::ArchiveHold. Releases before 0.5 write 0.
+  std::uint64_t archive_id = 0;
 };
 
 // A state from which a replay can start, and how far intact entries continue it.

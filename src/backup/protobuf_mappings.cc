@@ -19,7 +19,8 @@ KEELKV_MAP_STRUCT(backup::ShardArchive, ArchiveCatalog::Shard, spans, snapshots,
                   creation_time, removal_time, pruned_lsn, damage, loading_slots, load_periods);
 KEELKV_MAP_PAIR(ShardId, backup::ShardArchive, ArchiveCatalog::ShardEntry, id, shard);
 KEELKV_MAP_STRUCT(backup::Catalog, ArchiveCatalog, cluster_id, writer_id, creation_time,
-                  expired_before, complete_until, version1_end_time, shards, copy_number);
+                  expired_before, complete_until, version1_end_time, shards, copy_number,
+                  archive_id);
 KEELKV_MAP_STRUCT(log::SnapshotSection, ArchivedSnapshotIndex::Section, tag, size_bytes, checksum);
 KEELKV_MAP_STRUCT(log::SnapshotIndex, ArchivedSnapshotIndex::Index, description, sections);
 KEELKV_MAP_STRUCT(backup::SectionLocation, ArchivedSnapshotIndex::SectionLocation, object_index,

@@ -1,10 +1,14 @@
 // `keelkv backup` and `keelkv restore`.
+#include <absl/strings/numbers.h>
+
 #include <csignal>
+#include <filesystem>
 #include <memory>
 
 #include "backup/backup_process.h"
 #include "backup/dry_run_target.h"
 #include "backup/history.h"
+#include "backup/hold_retirement.h"
 #include "backup/key_repair.h"
 #include "backup/restore.h"
 #include "backup/timestamps.h"
@@ -64,6 +68,9 @@ Result<backup::ArchiverOptions> make_archiver_options(const BackupArguments& arg
                                                       const config::Configuration& configuration) {
   backup::ArchiverOptions options;
   options.releases_trim_hold = arguments.runs_once;
+  // The hold of a single copy would make the logs grow until someone retires it.
+  if (const std::string& url = arguments.location.url; !arguments.runs_once && !url.empty())
+    options.hold_location = url.contains("://") ? url : std::filesystem::absolute(url).string();
   options.log_nodes = list_configured_log_nodes(configuration);
   options.reload_log_nodes = [path = arguments.configuration_path] {
     const Result<config::Configuration> current = config::load_configuration(path);
@@ -106,6 +113,40 @@ Status run_backup(const BackupArguments& arguments) {
     return certificate_status ? archive_status : certificate_status;
   };
   return backup::run_continuous_backup(archiver, {interval, metrics_endpoint, reload_credentials});
+}
+
+struct RetireArguments {
+  backup::ArchiveLocation location;
+  std::string configuration_path;
+  std::string id;
+};
+
+Result<std::uint64_t> find_archive_id(const RetireArguments& arguments) {
+  if (arguments.location.url.empty()) {
+    if (std::uint64_t id = 0; absl::SimpleHexAtoi(arguments.id, &id)) return id;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected --archive, or the hexadecimal --id that `keelkv cluster status` "
+                      "prints; got --id {:?}",
+                      arguments.id);
+  }
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
+  KEELKV_ASSIGN_OR_RETURN(const backup::Catalog catalog, archive.read_catalog());
+  return catalog.archive_id;
+}
+
+Status retire_archive(const RetireArguments& arguments) {
+  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t id, find_archive_id(arguments));
+  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
+                          config::load_configuration(arguments.configuration_path));
+  KEELKV_ASSIGN_OR_RETURN(const io::PeerContext context,
+                          config::make_peer_context(configuration, {.name = "backup"}));
+  KEELKV_ASSIGN_OR_RETURN(
+      const bool had_hold,
+      backup::retire_hold(context, list_configured_log_nodes(configuration), id));
+  if (!had_hold && !arguments.id.empty())
+    return make_error(ErrorCode::kNotFound, "no archive with --id {:?} has a hold", arguments.id);
+  fmt::print("Archive {:016x} no longer holds the logs. Its objects are unchanged.\n", id);
+  return {};
 }
 
 Status print_backup_status(const backup::ArchiveLocation& location) {
@@ -273,6 +314,18 @@ void add_backup_run_command(CLI::App& parent) {
   set_action(command, [arguments] { return run_backup(*arguments); });
 }
 
+void add_backup_retire_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand(
+      "retire", "Let the log nodes trim the entries that they keep for a stopped backup");
+  const auto arguments = std::make_shared<RetireArguments>();
+  command.add_option("--config", arguments->configuration_path, "The cluster's configuration file")
+      ->required();
+  add_archive_options(command, arguments->location);
+  command.add_option("--id", arguments->id, "The archive's ID in `keelkv cluster status`")
+      ->excludes(command.get_option("--archive")->required(false));
+  set_action(command, [arguments] { return retire_archive(*arguments); });
+}
+
 void add_backup_history_command(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("history", "Print each FLUSHALL and the changes of selected keys");
@@ -292,6 +345,7 @@ void add_backup_command(CLI::App& application) {
   command.require_subcommand(1);
   add_backup_run_command(command);
   add_backup_history_command(command);
+  add_backup_retire_command(command);
 
   CLI::App& status = *command.add_subcommand("status", "Print the times that can be restored");
   const auto location = std::make_shared<backup::ArchiveLocation>();

@@ -12,6 +12,7 @@
 #include "control/copy_status.h"
 #include "io/tls.h"
 #include "log/client/path_monitor.h"
+#include "log/snapshot/archive_hold.h"
 
 namespace keelkv::control {
 
@@ -42,6 +43,9 @@ struct NodeView {
   std::set<std::string> outdated_peers;
   bool has_damaged_files = false;
   bool has_cluster_id = false;
+  std::vector<log::ArchiveHold> archive_holds;
+  std::map<ShardId, Lsn> unarchived_lsns;
+  std::map<ShardId, Lsn> required_snapshot_lsns;
 
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "config/quantity.h"
+#include "control/archive_holds.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
@@ -79,6 +80,7 @@ class Diagnosis {
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
       check_log(kSystemShardId);
       check_slot_owners();
+      check_archive_holds();
       for (const std::string& node : list_nodes_blocking_moves(state_.map, view_)) {
         add_node_problem(node, "resharding waits for memory",
                          "add a data node to its site, or run `keelkv cluster rebalance`");
@@ -108,6 +110,28 @@ class Diagnosis {
   void add_groups(std::string_view noun, const ProblemGroups& groups) {
     for (const auto& [problem, names] : groups) {
       add_problem(describe_group(noun, names) + ": " + problem.first, problem.second);
+    }
+  }
+
+  void check_archive_holds() {
+    // A restart or an upgrade of the backup takes less.
+    constexpr Duration kMaxIdleTime = 60s;
+    for (const log::ArchiveHold& hold : list_archive_holds(view_)) {
+      if (1ms * hold.idle_ms < kMaxIdleTime) continue;
+      add_problem(
+          fmt::format("archive {:?} has no running backup, and its hold makes the logs grow",
+                      hold.location),
+          fmt::format("start its backup, or run `keelkv backup retire --id {:016x}`",
+                      hold.archive_id));
+    }
+    for (const auto& [id, log] : state_.map.logs) {
+      for (const std::string& node : log.nodes) {
+        if (!state_.map.nodes.at(node).is_leaving || !is_last_holder(view_, log, node)) continue;
+        add_shard_problem(
+            id,
+            fmt::format("the removal of {} waits, because only it has unarchived entries", node),
+            "start or repair the archive's backup, or run `keelkv backup retire`");
+      }
     }
   }
 

@@ -264,6 +264,9 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.quarantined_log_count = status->quarantined_log_count;
   view.stored_logs = std::move(status->shards);
   view.held_logs = std::move(status->held_shards);
+  view.archive_holds = std::move(status->archive_holds);
+  view.unarchived_lsns = std::move(status->unarchived_lsns);
+  view.required_snapshot_lsns = std::move(status->required_snapshot_lsns);
   view.version = std::move(status->release);
   view.supported_version = status->supported_version;
   view.has_cluster_id = !status->cluster_id.empty();

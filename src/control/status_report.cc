@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "control/archive_holds.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/site_views.h"
@@ -109,6 +110,7 @@ Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
                {"commit_lsn", summary.commit_lsn},
                {"snapshot_lsn", summary.snapshot_lsn},
                {"trim_lsn", summary.trim_lsn}};
+  json["is_trim_held"] = is_trim_held(state.view, shard.id);
   describe_copies(state, shard, json);
   json["preferred_node"] = shard.preferred_node;
   json["log_members"] = describe_log_members(state.view, shard.id);
@@ -163,7 +165,14 @@ std::string make_status_report(const ClusterState& state) {
                  {"sites", describe_sites(state.map)},
                  {"nodes", Json::array()},
                  {"shards", Json::array()},
+                 {"archive_holds", Json::array()},
                  {"problems", Json::array()}};
+  for (const log::ArchiveHold& hold : list_archive_holds(state.view)) {
+    report["archive_holds"].push_back({{"id", fmt::format("{:016x}", hold.archive_id)},
+                                       {"location", hold.location},
+                                       {"is_backup_running", hold.is_backup_running()},
+                                       {"idle_seconds", to_seconds(1ms * hold.idle_ms)}});
+  }
   for (const NodeRecord& node : state.nodes) report["nodes"].push_back(describe_node(state, node));
   for (const auto& [id, shard] : state.map.shards) {
     report["shards"].push_back(describe_shard(state, shard));

@@ -12,7 +12,8 @@ KEELKV_MAP_STRUCT(log::LogNodeStatusRequest, LogNodeStatusRequest, required_vers
 KEELKV_MAP_STRUCT(log::LogNodeStatus, LogNodeStatus, disk_used_bytes, disk_capacity_bytes,
                   is_disk_full, damaged_file_count, shards, held_shards, certificate_expiry_time,
                   quarantined_log_count, stored_bytes, release, supported_version, stored_version,
-                  outdated_peers, cluster_id);
+                  outdated_peers, cluster_id, archive_holds, unarchived_lsns,
+                  required_snapshot_lsns);
 
 KEELKV_MAP_STRUCT(log::SegmentDescriptor, SegmentDescriptor, file_id, first_lsn, last_lsn,
                   size_bytes);
@@ -51,6 +52,8 @@ template struct ProtobufCodec<log::LogExtent>;
 template struct ProtobufCodec<log::ListLogs>;
 template struct ProtobufCodec<log::ReadEntries>;
 template struct ProtobufCodec<log::HoldTrimming>;
+template struct ProtobufCodec<log::ArchiveHold>;
+template struct ProtobufCodec<log::ExchangeArchiveHolds>;
 template struct ProtobufCodec<log::ReadWallClock>;
 template struct ProtobufCodec<log::SegmentRange>;
 template struct ProtobufCodec<log::ListSegments>;

@@ -65,7 +65,11 @@ KEELKV_MAP_STRUCT(log::LogExtent, LogExtent, shard, trim_lsn, snapshot, is_snaps
 KEELKV_MAP_STRUCT(log::ListLogs, ListLogs);
 KEELKV_MAP_STRUCT(log::ReadEntries, ReadEntries, shard, previous, last_lsn);
 KEELKV_MAP_PAIR(ShardId, Lsn, ShardLsn, shard, lsn);
-KEELKV_MAP_STRUCT(log::HoldTrimming, HoldTrimming, archived_lsns, reader_id, is_released);
+KEELKV_MAP_STRUCT(log::HoldTrimming, HoldTrimming, archived_lsns, reader_id, is_released,
+                  archive_id, cluster_id, archive_location, required_snapshot_lsns);
+KEELKV_MAP_STRUCT(log::ArchiveHold, ArchiveHold, archive_id, generation, is_retired, location,
+                  archived_lsns, idle_ms);
+KEELKV_MAP_STRUCT(log::ExchangeArchiveHolds, ExchangeArchiveHolds, cluster_id, holds);
 KEELKV_MAP_STRUCT(log::ReadWallClock, ReadWallClock);
 KEELKV_MAP_STRUCT(log::SegmentRange, SegmentRange, leader_epoch, previous, end);
 KEELKV_MAP_STRUCT(log::ListSegments, ListSegments, shard, read, max_count);

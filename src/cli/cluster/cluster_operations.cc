@@ -174,10 +174,17 @@ class SnapshotRun {
         target->second.lsn = shard.at("commit_lsn");
       }
     }
-    std::erase_if(targets_, [&status](const auto& entry) {
+    const bool has_stopped_backup =
+        std::ranges::any_of(status.value("archive_holds", Json::array()),
+                            [](const Json& hold) { return !hold.at("is_backup_running"); });
+    std::erase_if(targets_, [&](const auto& entry) {
       const Json* shard = find_shard_status(status, entry.first);
-      return shard == nullptr ? status.at("cluster").at("is_initialized").get<bool>()
-                              : shard->at("trim_lsn") >= entry.second.lsn;
+      if (shard == nullptr) return status.at("cluster").at("is_initialized").get<bool>();
+      if (shard->at("trim_lsn") >= entry.second.lsn) return true;
+      const bool is_held = has_stopped_backup && shard->at("is_trim_held") &&
+                           shard->at("snapshot_lsn") >= entry.second.lsn;
+      held_count_ += is_held ? 1 : 0;
+      return is_held;
     });
     std::size_t running_count = 0;
     for (auto& [id, target] : targets_) {
@@ -198,6 +205,9 @@ class SnapshotRun {
     return describe_pending(targets_.size(), "logs are not trimmed yet");
   }
 
+  // Returns how many logs have their snapshot, but wait for a backup that is not running.
+  std::size_t get_held_count() const { return held_count_; }
+
  private:
   // Only a primary knows that no later write is committed.
   static constexpr Lsn kUnknownLsn = std::numeric_limits<std::int64_t>::max();
@@ -209,6 +219,7 @@ class SnapshotRun {
 
   AdminClient& client_;
   std::map<ShardId, Target> targets_;
+  std::size_t held_count_ = 0;
 };
 
 // Forces the election of shards. A node first has a replica saved that is newer than every log,
@@ -371,7 +382,14 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
   if (shards.empty()) return make_error(ErrorCode::kUnavailable, "the cluster has no shard");
   SnapshotRun run(client_, shards);
   KEELKV_RETURN_IF_ERROR(wait_until_done(std::bind_front(&SnapshotRun::advance, &run)));
-  print_text(fmt::format("The logs of {} shards are trimmed.\n", shards.size()));
+  print_text(
+      fmt::format("The logs of {} shards are trimmed.\n", shards.size() - run.get_held_count()));
+  if (run.get_held_count() > 0) {
+    print_text(fmt::format(
+        "{} shards have a snapshot, but keep their logs for an archive without a running backup. "
+        "Start that backup, or run `keelkv backup retire`.\n",
+        run.get_held_count()));
+  }
   return {};
 }
 

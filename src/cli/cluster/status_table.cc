@@ -97,6 +97,14 @@ std::string format_summary(const Json& status) {
                            format_value(cluster.at("target_shard_count")),
                            format_value(cluster.at("slots_to_move")));
   }
+  for (const Json& hold : status.value("archive_holds", Json::array())) {
+    summary += fmt::format(
+        "Archive {} at {:?} holds the logs: {}.\n", format_value(hold.at("id")),
+        format_value(hold.at("location")),
+        hold.at("is_backup_running")
+            ? "its backup is running"
+            : fmt::format("NO BACKUP for {:.0f} s", hold.at("idle_seconds").get<double>()));
+  }
   if (cluster.at("is_rebalancing")) summary += "Rebalancing is in progress.\n";
   if (cluster.at("is_initialized") &&
       cluster.value("version", 0) < cluster.value("newest_version", 0)) {

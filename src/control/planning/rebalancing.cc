@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "control/archive_holds.h"
 #include "control/planning/placement.h"
 
 namespace keelkv::control {
@@ -154,6 +155,7 @@ class RebalancingPlanner {
           return map_.logs.at(item.shard_id).incoming_node.empty() && primary &&
                  count_voting_members(*primary->status) == log::kMemberCount &&
                  !view_.get_node(node.name).is_slow &&
+                 !is_last_holder(view_, map_.logs.at(item.shard_id), item.node) &&
                  placement_.can_receive_log(node, item.shard_id);
         });
     if (!transfer) return false;

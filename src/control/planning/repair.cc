@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/archive_holds.h"
 #include "control/data_node_sets.h"
 #include "control/planning/placement.h"
 #include "control/planning/slot_repair.h"
@@ -146,7 +147,7 @@ class RepairPlanner {
     follow_membership(log, *primary->status);
     if (!log.incoming_node.empty()) return;
     for (const std::string& member : log.nodes) {
-      if (!must_evacuate(member)) continue;
+      if (!must_evacuate(member) || is_last_holder(input_.view, log, member)) continue;
       if (const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id)) {
         get_placement().move_log_member(log.id, *node);
         return editor_.set_rebalancing(true);

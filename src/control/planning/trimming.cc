@@ -89,11 +89,16 @@ std::optional<CopyCommand> plan_snapshot(const ClusterView& view, ShardId shard_
 
 void plan_trimming(const ClusterMap& map, const PlanningInput& input,
                    std::vector<CopyCommand>& commands) {
-  if (!input.settings.trim_when_disk_is_low) return;
   std::set<ShardId> shard_ids;
   for (const auto& [name, node] : map.nodes) {
     if (node.role != config::NodeRole::kLog || !input.view.is_available(name)) continue;
     const NodeView& log_node = input.view.get_node(name);
+    for (const auto& [id, lsn] : log_node.required_snapshot_lsns) {
+      const std::optional<LocatedCopy> copy = input.view.find_newest_copy(id);
+      if (copy && copy->status->snapshot_lsn < lsn && lsn <= copy->status->commit_lsn)
+        shard_ids.insert(id);
+    }
+    if (!input.settings.trim_when_disk_is_low) continue;
     if (log_node.is_disk_full) {
       for (const ShardId id : list_outdated_snapshots(input, log_node)) shard_ids.insert(id);
     } else if (const auto id = find_log_to_trim(input.view, log_node)) {

@@ -89,6 +89,10 @@ Result<std::monostate> BulkSession::handle_request(const HoldTrimming& request) 
   return std::monostate();
 }
 
+Result<std::vector<ArchiveHold>> BulkSession::handle_request(const ExchangeArchiveHolds& request) {
+  return resources_.catalog.exchange_holds(request);
+}
+
 Result<UnixMilliseconds> BulkSession::handle_request(const ReadWallClock& /*request*/) {
   return get_unix_milliseconds();
 }

@@ -31,6 +31,7 @@ class BulkSession {
   Result<std::vector<LogExtent>> handle_request(const ListLogs& request);
   Result<std::string> handle_request(const ReadEntries& request);
   Result<std::monostate> handle_request(const HoldTrimming& request);
+  Result<std::vector<ArchiveHold>> handle_request(const ExchangeArchiveHolds& request);
   static Result<UnixMilliseconds> handle_request(const ReadWallClock& request);
   Result<std::vector<SegmentRange>> handle_request(const ListSegments& request);
   Result<std::vector<QuarantineExtent>> handle_request(const ListQuarantinedLogs& request);

@@ -22,12 +22,15 @@ LogDescription describe(const DiskLog& log) {
 }  // namespace
 
 LogCatalog::LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& service,
-                       std::string site, std::function<void()> request_poll)
+                       FileSystem& file_system, std::string site,
+                       std::function<void()> request_poll)
     : loop_(loop),
       storage_(storage),
       service_(service),
       site_(std::move(site)),
-      request_poll_(std::move(request_poll)) {
+      request_poll_(std::move(request_poll)),
+      archive_holds_(file_system) {
+  archive_holds_.load(MonotonicClock::now());
   has_awaited_holds_ = !service_.list_logs().empty();
   if (has_awaited_holds_) trim_holds_.record_restart(MonotonicClock::now());
 }
@@ -86,6 +89,40 @@ bool LogCatalog::has_moved_here(ShardId shard) const {
   });
 }
 
+// These holds can last for days, so they leave a quarter of the logs' room to the next writes.
+bool LogCatalog::has_room_for_archive_holds() const {
+  std::uint64_t log_bytes = 0;
+  for (const ShardId shard : service_.list_logs())
+    log_bytes += storage_.find_log(shard)->get_size_bytes();
+  const StorageStatistics statistics = storage_.get_statistics();
+  return !statistics.is_disk_full &&
+         statistics.space.free_bytes >= (2 * statistics.headroom_bytes) + (log_bytes / 3);
+}
+
+bool LogCatalog::is_held_by_archive(ShardId shard, Lsn lsn) const {
+  return archive_holds_.find_archived_lsn(shard).value_or(lsn) < lsn;
+}
+
+void LogCatalog::describe_holds(LogNodeStatus& status) const {
+  const MonotonicTime now = MonotonicClock::now();
+  status.archive_holds = archive_holds_.list_holds(now, /*includes_lsns=*/false);
+  status.required_snapshot_lsns = trim_holds_.list_required_snapshots(now);
+  if (storage_.get_statistics().is_space_low()) return;
+  const bool has_room = has_room_for_archive_holds();
+  for (const ShardId shard : service_.list_logs()) {
+    if (trim_holds_.is_held(shard, HoldTrimming::kWholeLog, now) ||
+        (has_room && is_held_by_archive(shard, HoldTrimming::kWholeLog))) {
+      status.held_shards.push_back(shard);
+    }
+    const DiskLog& log = *storage_.find_log(shard);
+    // After a restart, the stored LSN can be below the trim point although no entry is missing.
+    const Lsn lsn =
+        std::max(archive_holds_.find_archived_lsn(shard).value_or(HoldTrimming::kWholeLog),
+                 log.get_start().lsn);
+    if (has_room && lsn < log.get_snapshot_position().lsn) status.unarchived_lsns[shard] = lsn + 1;
+  }
+}
+
 // A reader that a trim overtakes loads the whole snapshot, and that load makes other readers lag.
 bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
   if (storage_.get_statistics().is_space_low()) return false;
@@ -96,6 +133,7 @@ bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
     trim_holds_.record_restart(now);
   }
   if (trim_holds_.is_held(shard, lsn, now)) return true;
+  if (is_held_by_archive(shard, lsn) && has_room_for_archive_holds()) return true;
   if (service_.has_reader_before(shard, lsn) || !storage_.list_open_snapshots(shard).empty()) {
     trim_delays_.try_emplace(shard, TrimDelay{.start_time = now}).first->second.last_reader_time =
         now;
@@ -240,7 +278,50 @@ Status LogCatalog::trim_log(ShardId shard, Lsn attested_lsn) {
 }
 
 Status LogCatalog::hold_trimming(const HoldTrimming& request) {
-  return run_on_loop([&] { return trim_holds_.update_hold(request, MonotonicClock::now()); });
+  KEELKV_RETURN_IF_ERROR(run_on_loop([&]() -> Status {
+    KEELKV_RETURN_IF_ERROR(trim_holds_.update_hold(request, MonotonicClock::now()));
+    if (request.archive_id == 0 ||
+        are_different_clusters(request.cluster_id, storage_.get_cluster_id())) {
+      return {};
+    }
+    return archive_holds_.renew_hold(request, MonotonicClock::now());
+  }));
+  // The backup must go on while the disk is full. The SnapshotSynchronizer reports the error.
+  std::ignore = archive_holds_.save_changes(MonotonicClock::now());
+  return {};
+}
+
+std::optional<ExchangeArchiveHolds> LogCatalog::make_hold_exchange() {
+  return run_on_loop([this]() -> std::optional<ExchangeArchiveHolds> {
+    if (storage_.get_cluster_version() < ClusterVersion::k4) return std::nullopt;
+    return ExchangeArchiveHolds{
+        storage_.get_cluster_id(),
+        archive_holds_.list_holds(MonotonicClock::now(), /*includes_lsns=*/true)};
+  });
+}
+
+Result<std::vector<ArchiveHold>> LogCatalog::exchange_holds(const ExchangeArchiveHolds& request) {
+  KEELKV_RETURN_IF_ERROR(run_on_loop([&]() -> Status {
+    if (are_different_clusters(request.cluster_id, storage_.get_cluster_id())) {
+      return make_error(ErrorCode::kInvalidArgument, "the node is of cluster {:?}, not of {:?}",
+                        storage_.get_cluster_id(), request.cluster_id);
+    }
+    const MonotonicTime now = MonotonicClock::now();
+    const auto previous_holds = archive_holds_.list_holds(now, /*includes_lsns=*/false);
+    archive_holds_.merge_holds(request.holds, now);
+    // A stopped backup's own hold would last for another minute.
+    for (const ArchiveHold& hold : find_active_holds(previous_holds)) {
+      if (std::ranges::any_of(request.holds, [&](const ArchiveHold& other) {
+            return other.archive_id == hold.archive_id && other.is_retired &&
+                   other.generation >= hold.generation;
+          })) {
+        trim_holds_.release_archive(hold.archive_id);
+      }
+    }
+    return {};
+  }));
+  KEELKV_RETURN_IF_ERROR(archive_holds_.save_changes(MonotonicClock::now()));
+  return archive_holds_.list_holds(MonotonicClock::now(), /*includes_lsns=*/true);
 }
 
 void LogCatalog::report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error) {

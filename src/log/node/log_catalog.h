@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "log/node/archive_holds.h"
+#include "log/node/node_status.h"
 #include "log/node/trim_holds.h"
 #include "log/protocol/log_service.h"
 #include "log/snapshot/bulk_messages.h"
@@ -29,16 +31,14 @@ struct LogOverview {
 // and a call for a log that does not exist fails with kNotFound.
 class LogCatalog {
  public:
-  LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& service, std::string site,
-             std::function<void()> request_poll);
+  LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& service,
+             FileSystem& file_system, std::string site, std::function<void()> request_poll);
 
   // Runs on the event loop, after the synced sequence has advanced.
   void handle_sync();
 
-  // Runs on the event loop. Returns whether a backup may still read the log.
-  bool is_held_by_backup(ShardId shard) const {
-    return trim_holds_.is_held(shard, HoldTrimming::kWholeLog, MonotonicClock::now());
-  }
+  // Runs on the event loop. Fills the fields of `status` that concern backups.
+  void describe_holds(LogNodeStatus& status) const;
 
   // Everything that the result describes is durable.
   Result<std::vector<LogExtent>> list_durable_extents();
@@ -66,6 +66,9 @@ class LogCatalog {
   // snapshot. Does nothing yet if the log has not committed that far, or a reader lags.
   Status trim_log(ShardId shard, Lsn attested_lsn);
   Status hold_trimming(const HoldTrimming& request);
+  // Returns the node's own holds, or nothing before ClusterVersion::k4.
+  std::optional<ExchangeArchiveHolds> make_hold_exchange();
+  Result<std::vector<ArchiveHold>> exchange_holds(const ExchangeArchiveHolds& request);
 
   void report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error);
 
@@ -98,6 +101,8 @@ class LogCatalog {
   LogExtent get_extent(ShardId shard) const;
   LogOverview make_overview(ShardId shard) const;
   bool has_moved_here(ShardId shard) const;
+  bool has_room_for_archive_holds() const;
+  bool is_held_by_archive(ShardId shard, Lsn lsn) const;
   bool should_delay_trim(ShardId shard, Lsn lsn);
 
   io::EventLoop& loop_;
@@ -108,6 +113,7 @@ class LogCatalog {
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
   std::map<ShardId, TrimDelay> trim_delays_;  // These trims wait for a reader.
   TrimHolds trim_holds_;
+  ArchiveHolds archive_holds_;
   bool has_awaited_holds_ = false;
 };
 

@@ -222,7 +222,7 @@ class LogNode final : private ProtocolHandler {
   }
 
   void create_background_components() {
-    catalog_.emplace(loop_, *storage_, *service_, node_.site,
+    catalog_.emplace(loop_, *storage_, *service_, *file_system_, node_.site,
                      [this] { environment_.request_poll(); });
     const config::SnapshotSettings& settings = configuration_.snapshots;
     bulk_files_ = storage_->create_bulk_file_system();
@@ -357,9 +357,7 @@ class LogNode final : private ProtocolHandler {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();
     });
-    std::ranges::copy_if(status.shards, std::back_inserter(status.held_shards), [&](ShardId shard) {
-      return !statistics.is_space_low() && catalog_->is_held_by_backup(shard);
-    });
+    catalog_->describe_holds(status);
     return status;
   }
 

@@ -74,6 +74,20 @@ void add_background_metrics(io::MetricSet& metrics, const BackgroundCounters& co
                       counters.scrubbed_bytes);
 }
 
+void add_hold_metrics(io::MetricSet& metrics, const LogNodeStatus& status) {
+  std::vector<ArchiveHold> holds;
+  // A node without logs has no peer that would tell it of a retirement.
+  if (!status.shards.empty()) holds = find_active_holds(status.archive_holds);
+  metrics.add_gauge("keelkv_log_idle_archive_holds", "Holds of archives without a running backup.",
+                    std::ranges::count(holds, false, &ArchiveHold::is_backup_running));
+  for (const ArchiveHold& hold : holds) {
+    metrics.add_gauge("keelkv_log_archive_hold_idle_seconds",
+                      "Time since the backup of an archive has renewed its hold.",
+                      to_seconds(1ms * hold.idle_ms),
+                      {{"archive", fmt::format("{:016x}", hold.archive_id)}});
+  }
+}
+
 void add_log_metrics(io::MetricSet& metrics, ShardId shard, const StoredLog& log, bool is_voting) {
   const io::MetricSet::Labels labels = {
       {"shard", shard == kSystemShardId ? "system" : std::to_string(shard)}};
@@ -94,6 +108,7 @@ std::string render_metrics(const MetricSources& sources) {
   add_protocol_metrics(metrics, sources.service.get_counters());
   add_background_metrics(metrics, sources.counters);
   io::add_certificate_metric(metrics, sources.status.certificate_expiry_time);
+  add_hold_metrics(metrics, sources.status);
   for (const ShardId shard : sources.status.shards) {
     add_log_metrics(metrics, shard, *sources.storage.find_log(shard),
                     sources.service.is_voting(shard));

@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/cluster_version.h"
 #include "base/types.h"
+#include "log/snapshot/archive_hold.h"
 
 namespace keelkv::log {
 
@@ -46,6 +47,11 @@ struct LogNodeStatus {
   ClusterVersion stored_version = ClusterVersion::k1;  // This is the durable `required_version`.
   std::set<std::string> outdated_peers;                // See io::PeerVersions.
   std::string cluster_id;                              // This is the durable cluster ID.
+  std::vector<ArchiveHold> archive_holds;
+  // The first entry of each log that only an archive's hold keeps from being trimmed. A new member
+  // starts from the snapshot, and would lack it.
+  std::map<ShardId, Lsn> unarchived_lsns;
+  std::map<ShardId, Lsn> required_snapshot_lsns;  // See HoldTrimming.
 };
 
 }  // namespace keelkv::log

@@ -88,6 +88,7 @@ void SnapshotSynchronizer::synchronize_logs() {
   }
   std::erase_if(clients_, [&](const auto& item) { return !peer_logs.contains(item.first); });
   for (auto& [peer, extents] : peer_logs) extents = query_extents(peer);
+  copy_archive_holds();
 
   // The queries can take seconds, so the logs are listed again.
   ++round_count_;
@@ -125,6 +126,23 @@ SnapshotSynchronizer::ExtentMap SnapshotSynchronizer::query_extents(const io::Pe
   }
   for (const LogExtent& log : *logs) extents[log.shard] = log;
   return extents;
+}
+
+// A node that was added or emptied while a backup was down has no other way to learn of its hold.
+void SnapshotSynchronizer::copy_archive_holds() {
+  std::optional<ExchangeArchiveHolds> request = resources_.catalog.make_hold_exchange();
+  if (!request) return;
+  ExchangeArchiveHolds received{request->cluster_id};
+  for (auto& [peer, client] : clients_) {
+    if (!client) continue;
+    if (const auto holds = client->call(*request)) {
+      received.holds.insert(received.holds.end(), holds->begin(), holds->end());
+    } else {
+      client.reset();
+    }
+  }
+  if (const auto holds = resources_.catalog.exchange_holds(received); !holds)
+    log_warning("cannot store the holds of archives: {}", holds.error().message);
 }
 
 void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer,

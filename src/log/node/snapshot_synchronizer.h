@@ -11,7 +11,8 @@ namespace keelkv::log {
 
 // Keeps each log's snapshot as new as its other members' snapshots, and trims a log once another
 // site is seen to hold a snapshot too. This completes an upload that missed this node or was
-// interrupted, and replaces a damaged snapshot.
+// interrupted, and replaces a damaged snapshot. It also copies the archives' holds of those
+// members.
 class SnapshotSynchronizer {
  public:
   explicit SnapshotSynchronizer(NodeResources& resources);
@@ -30,6 +31,7 @@ class SnapshotSynchronizer {
   void synchronize_log(const LogExtent& log, const io::PeerAddress& peer,
                        const LogExtent& peer_log);
   ExtentMap query_extents(const io::PeerAddress& peer);
+  void copy_archive_holds();
   void start_copy(ShardId shard, const io::PeerAddress& peer, SnapshotOrigin origin);
   Status copy_snapshot(ShardId shard, const io::PeerAddress& peer, SnapshotOrigin origin);
 

@@ -16,8 +16,23 @@ Status TrimHolds::update_hold(const HoldTrimming& request, MonotonicTime now) {
     return make_error(ErrorCode::kUnavailable, "{} backups already hold the trimming",
                       kMaxReaderCount);
   }
-  holds_by_reader_[request.reader_id] = {request.archived_lsns, now + kTrimHoldDuration};
+  holds_by_reader_[request.reader_id] = {request, now + kTrimHoldDuration};
   return {};
+}
+
+void TrimHolds::release_archive(std::uint64_t archive_id) {
+  std::erase_if(holds_by_reader_,
+                [&](const auto& item) { return item.second.request.archive_id == archive_id; });
+}
+
+std::map<ShardId, Lsn> TrimHolds::list_required_snapshots(MonotonicTime now) const {
+  std::map<ShardId, Lsn> lsns;
+  for (const auto& [id, hold] : holds_by_reader_) {
+    if (hold.deadline <= now) continue;
+    for (const auto& [shard, lsn] : hold.request.required_snapshot_lsns)
+      lsns[shard] = std::max(lsns[shard], lsn);
+  }
+  return lsns;
 }
 
 bool TrimHolds::is_held(ShardId shard, Lsn lsn, MonotonicTime now) const {
@@ -27,9 +42,9 @@ bool TrimHolds::is_held(ShardId shard, Lsn lsn, MonotonicTime now) const {
              holds_by_reader_,
              [&](const auto& item) {
                const Hold& hold = item.second;
-               const auto archived = hold.archived_lsns.find(shard);
+               const auto archived = hold.request.archived_lsns.find(shard);
                return now < hold.deadline &&
-                      (archived == hold.archived_lsns.end() || archived->second < lsn);
+                      (archived == hold.request.archived_lsns.end() || archived->second < lsn);
              });
 }
 

@@ -14,15 +14,20 @@ class TrimHolds {
   // Fails if there are kMaxReaderCount other readers.
   Status update_hold(const HoldTrimming& request, MonotonicTime now);
 
+  void release_archive(std::uint64_t archive_id);
+
   // Holds every data shard for the readers whose holds a restart has lost.
   void record_restart(MonotonicTime now) { restart_deadline_ = now + kRestartTrimDelay; }
 
   // Returns whether a reader has yet to read `lsn` of `shard`.
   bool is_held(ShardId shard, Lsn lsn, MonotonicTime now) const;
 
+  // Returns the highest of the readers' HoldTrimming::required_snapshot_lsns.
+  std::map<ShardId, Lsn> list_required_snapshots(MonotonicTime now) const;
+
  private:
   struct Hold {
-    std::map<ShardId, Lsn> archived_lsns;
+    HoldTrimming request;
     MonotonicTime deadline;
   };
 

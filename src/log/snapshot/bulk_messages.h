@@ -14,6 +14,7 @@
 #include "log/protocol/entry.h"
 #include "log/protocol/membership.h"
 #include "log/protocol/messages.h"
+#include "log/snapshot/archive_hold.h"
 #include "log/snapshot/snapshot_index.h"
 
 namespace keelkv::log {
@@ -108,7 +109,8 @@ struct ReadEntries {
 };
 
 // Asks the node not to trim entries that a backup has yet to read. The node obeys for
-// kTrimHoldDuration, and only while its disk has room for two more snapshots.
+// kTrimHoldDuration, and only while its disk has room for two more snapshots. The request also
+// advances the ArchiveHold of `archive_id`.
 struct HoldTrimming {
   static constexpr bool kHasSchema = true;
   using Response = std::monostate;
@@ -119,6 +121,21 @@ struct HoldTrimming {
   std::map<ShardId, Lsn> archived_lsns;
   std::uint64_t reader_id = 0;  // A request replaces only the previous one of the same reader.
   bool is_released = false;
+  std::uint64_t archive_id = 0;  // It is 0 while the backup does not know its archive.
+  std::string cluster_id;
+  // Unless this is empty, the node creates the archive's hold if it is missing or retired.
+  // It is empty before ClusterVersion::k4.
+  std::string archive_location;
+  // The archive has lost entries, and needs a snapshot at each of these LSNs or later.
+  std::map<ShardId, Lsn> required_snapshot_lsns;
+};
+
+// Merges `holds` into the node's own, and returns all of those. Needs ClusterVersion::k4.
+struct ExchangeArchiveHolds {
+  static constexpr bool kHasSchema = true;
+  using Response = std::vector<ArchiveHold>;
+  std::string cluster_id;  // The request fails if this is not empty and not the node's.
+  std::vector<ArchiveHold> holds;
 };
 
 inline constexpr Duration kTrimHoldDuration = 60s;
@@ -183,10 +200,11 @@ struct DiscardQuarantinedLog {
   std::uint64_t id = 0;
 };
 
-using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
-                                 ListLogs, ReadEntries, HoldTrimming, ListSegments, ReadSections,
-                                 ReadWallClock, ListQuarantinedLogs, OpenQuarantinedLog,
-                                 ReadQuarantinedEntries, DiscardQuarantinedLog>;
+using BulkRequest =
+    std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot, ListLogs,
+                 ReadEntries, HoldTrimming, ListSegments, ReadSections, ReadWallClock,
+                 ListQuarantinedLogs, OpenQuarantinedLog, ReadQuarantinedEntries,
+                 DiscardQuarantinedLog, ExchangeArchiveHolds>;
 
 template <typename Response>
 std::string encode_response(const Result<Response>& response) {
