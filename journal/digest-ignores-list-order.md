@@ -16,10 +16,12 @@ in 70 s, instead of 0.3 s. One ordinary command would stall its key for minutes,
 
 **A second attempt** summed the hashes of neighboring pairs. It missed `a b a c a` against `a c a b a`, and the middle of an element above 4 KiB.
 
-**What remains.** Before finalization, a replica of release 0.3 could not compare the order, so it is not logged. A snapshot stores the digest without the order,
-because its verifier sees a large list's elements out of order, in constant memory.
+**Snapshots** first stored only the digest without the order, because their verifier sees a large list's elements out of order, and has no memory for them. They now store both, in bytes that release 0.4 ignores.
+A sum of (index, element) terms was proposed for that, but a stored insertion has only its index among the elements written so far, and the copies maintain the polynomial. A prefix hash for each element would
+take 4 bytes of each. Instead the writer tells the verifier, outside the stored bytes, the final index at which each run of elements starts. The verifier keeps one hash for each run, merges adjacent ones, and checks
+that each stored index puts its element there, so a wrong hint fails the snapshot and cannot hide a wrong index. The writer leaves about 1,024 gaps at most.
 
-**Tests.** `test_replica_with_another_list_order_is_rebuilt`, `test_replica_with_permuted_repeated_elements_is_rebuilt` and `CompressionTest.ListOrderSurvivesCompressionAndASnapshotOfClusterVersion2`. The store's model tests and the simulator compare the ordered digest.
+**Tests.** `test_replica_with_another_list_order_is_rebuilt`, `test_replica_with_permuted_repeated_elements_is_rebuilt`, `CompressionTest.ListOrderSurvivesCompressionAndASnapshot`, `SnapshotTest.VerifierDetectsAnotherListOrder` and `SnapshotFormatTest.OrderedDigestIsCheckedIfItIsStored`. The store's model tests and the simulator compare the ordered digest.
 
 **Cost.** 8 bytes for each chunk, and 4 for each element above 512 bytes. A change in the middle hashes up to half a chunk, and visits the chunks up to the nearer end.
-Removing every second of 200,000 elements took about 150 ms of the primary's CPU time instead of 90, on a busy machine. Until an upgrade is finalized, loading a snapshot decompresses each compressed list once, on one thread.
+Removing every second of 200,000 elements took about 150 ms of the primary's CPU time instead of 90, on a busy machine. The verifier hashes each list element a second time. Loading a snapshot from below cluster version 3 decompresses each compressed list once, on one thread.

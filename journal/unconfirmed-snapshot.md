@@ -31,20 +31,33 @@ A first version kept the prefix of a failed replay, and compared it with the reb
 | The replica rebuilds first, and compares the two results | In a forced recovery, that discards the only copy of the records. |
 | A digest record at the end of each entry | The log client seals an entry, possibly while another thread has the database. |
 
+## A primary without replicas
+
+No second copy existed to compare with, so a primary that had diverged from its log published that state, and trimmed the log. It now makes the second copy itself: while it scans, a thread loads the
+previous snapshot and replays the log up to the cut. If the ordered digests differ, the primary steps down and is rebuilt.
+
+| Rejected without building it | Reason |
+|---|---|
+| No snapshot until a replica returns | The log and the restart time of the last copy would grow until the disks are low, and the snapshot would then be unchecked anyway. |
+| Keep the previous snapshot and its log until a replica has matched | A new replica loads the newest snapshot, so it confirms nothing. It would also need a new format on the log nodes. |
+| Replay one partition at a time, in a sixteenth of the memory | A record can rename a key across partitions, and the log would be read 16 times. |
+
 ## What remains
 
-Before finalization, a lone replica's snapshot is still unchecked, because release 0.3 cannot read the prefix.
-A shard whose only running copy is its primary has the same limit, which the manual states. Harm needs a second bug, which makes a copy diverge; none is known.
-A copy of release 0.3 reports no digest, and a status that is more than 2 s late misses the vote. [digest-ignores-list-order.md](digest-ignores-list-order.md) has the limits of the digest itself.
+The second copy takes as much memory as the shard, and gives way to clients. If it does not fit, the log is not trimmed until an operator or the controller requests a snapshot, or the disks are low.
+That snapshot is unchecked, because the alternative is to refuse writes. Harm needs a second bug, which makes a copy diverge; none is known.
+A status that is more than 2 s late misses the vote of the replicas. [version-floor.md](version-floor.md) removed the logs without digest prefixes, in which a lone replica was unchecked too.
 
 ## Tests
 
 `test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed`, `test_stalled_log_gets_no_snapshot_of_a_diverged_replica` and `test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy`.
 As an expected failure, the last one had a replica that skipped records after a rebuild too, so no design could have kept the key. It now skips them until its first rebuild.
+`test_diverged_primary_without_replicas_is_rebuilt_before_it_trims` and `test_primary_without_memory_for_a_check_trims_only_on_request` cover the primary.
 
 ## Cost
 
 A shard without a primary publishes a snapshot only if a digest has confirmed its last record. Each transaction stores one digest, and logs 5 more bytes.
+A primary's snapshot also reads and replays the whole log, on one background thread; a replica's costs nothing more.
 
 ## An unreliable test
 

@@ -78,8 +78,8 @@ class SnapshotRun {
       write_count += write_at_random("write_during_ns", state_.range(1));
       while (const auto section = writer.take_section()) store_section(*section);
     }
-    KEELKV_CHECK(verifier_.finish(writer.get_digest()));
-    snapshot_.index.description.metadata = encode_snapshot_metadata(writer.get_digest());
+    KEELKV_CHECK(verifier_.finish(writer.get_digests()));
+    snapshot_.index.description.metadata = encode_snapshot_metadata(writer.get_digests());
     state_.counters["step_p99_us"] = step_durations.get_quantile(0.99) / 1e3;
     state_.counters["step_max_us"] = step_durations.get_quantile(1) / 1e3;
     write_at_random("write_after_ns", write_count);
@@ -116,7 +116,7 @@ class SnapshotRun {
   void store_section(const store::SnapshotSection& section) {
     std::string compressed;
     state_.counters["verify_s"] +=
-        to_seconds(measure([&] { KEELKV_CHECK(verifier_.add_section(section.effects)); }));
+        to_seconds(measure([&] { KEELKV_CHECK(verifier_.add_section(section)); }));
     state_.counters["compress_s"] +=
         to_seconds(measure([&] { compress_section(section.effects, compressed); }));
     state_.counters["effects_MB"] += section.effects.size() / 1e6;

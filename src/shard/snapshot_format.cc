@@ -48,9 +48,11 @@ std::vector<Partition> group_sections(const log::SnapshotIndex& index) {
 class ParallelLoader {
  public:
   ParallelLoader(log::SnapshotDownload& download, std::atomic<std::uint32_t>& percent,
-                 std::stop_token stop_token, const SectionFilter& filter)
+                 std::stop_token stop_token, const SectionFilter& filter,
+                 const LoadObserver& observer)
       : download_(download),
         filter_(filter),
+        observer_(observer),
         partitions_(group_sections(download.get_index())),
         percent_(percent),
         stop_token_(std::move(stop_token)) {
@@ -102,11 +104,12 @@ class ParallelLoader {
     KEELKV_RETURN_IF_ERROR(database.load_snapshot_section(effects));
     reach_injection_point("snapshot_section_loaded");
     percent_ = (loaded_bytes_ += section.size()) * 100 / total_bytes_;
-    return {};
+    return observer_ ? observer_(database) : Status();
   }
 
   log::SnapshotDownload& download_;
   const SectionFilter& filter_;
+  const LoadObserver& observer_;
   const std::vector<Partition> partitions_;
   std::atomic<std::uint32_t>& percent_;
   const std::stop_token stop_token_;
@@ -119,23 +122,26 @@ class ParallelLoader {
 
 }  // namespace
 
-std::string encode_snapshot_metadata(std::uint64_t digest) {
+std::string encode_snapshot_metadata(const store::SnapshotDigests& digests) {
   std::string metadata;
   ByteWriter writer(metadata);
   writer.write_varint(kFormatVersion);
-  writer.write_fixed(digest);
+  writer.write_fixed(digests.unordered);
+  // Release 0.4 ignores the bytes after the first digest.
+  if (digests.ordered) writer.write_fixed(*digests.ordered);
   return metadata;
 }
 
-Result<std::uint64_t> decode_snapshot_digest(std::string_view metadata) {
+Result<store::SnapshotDigests> decode_snapshot_digests(std::string_view metadata) {
   ByteReader reader(metadata);
   if (const std::uint64_t version = reader.read_varint(); version != kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion, "snapshot has format version {}, expected {}",
                       version, kFormatVersion);
   }
-  const auto digest = reader.read_fixed<std::uint64_t>();
+  store::SnapshotDigests digests{reader.read_fixed<std::uint64_t>()};
+  if (!reader.is_at_end()) digests.ordered = reader.read_fixed<std::uint64_t>();
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "snapshot has no digest");
-  return digest;
+  return digests;
 }
 
 void compress_section(std::string_view effects, std::string& output) {
@@ -170,21 +176,18 @@ Status decompress_section(std::string_view section, std::string& output) {
                     ZSTD_getErrorName(result));
 }
 
-Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& download,
-                                                       std::size_t thread_count,
-                                                       std::atomic<std::uint32_t>& percent,
-                                                       const std::stop_token& stop_token,
-                                                       const SectionFilter& filter) {
-  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t expected_digest,
-                          decode_snapshot_digest(download.get_index().description.metadata));
+Result<std::unique_ptr<store::Database>> load_database(
+    log::SnapshotDownload& download, std::size_t thread_count, std::atomic<std::uint32_t>& percent,
+    const std::stop_token& stop_token, const SectionFilter& filter, const LoadObserver& observer) {
+  KEELKV_ASSIGN_OR_RETURN(const store::SnapshotDigests expected,
+                          decode_snapshot_digests(download.get_index().description.metadata));
   auto database = std::make_unique<store::Database>();
-  KEELKV_RETURN_IF_ERROR(
-      ParallelLoader(download, percent, stop_token, filter).load(*database, thread_count));
+  KEELKV_RETURN_IF_ERROR(ParallelLoader(download, percent, stop_token, filter, observer)
+                             .load(*database, thread_count));
   KEELKV_RETURN_IF_ERROR(database->finish_loading());
-  if (!filter && database->get_digest() != expected_digest) {
-    return make_error(ErrorCode::kCorruption,
-                      "loaded snapshot has digest {:016x}, expected {:016x}",
-                      database->get_digest(), expected_digest);
+  if (!filter) {
+    KEELKV_RETURN_IF_ERROR(store::check_snapshot_digests(database->get_digest(),
+                                                         database->get_ordered_digest(), expected));
   }
   return database;
 }

@@ -13,14 +13,15 @@
 #include "base/result.h"
 #include "log/snapshot/snapshot_client.h"
 #include "store/database.h"
+#include "store/snapshot/snapshot_digests.h"
 
 namespace keelkv::shard {
 
 // Bounds the number of threads that can load one snapshot.
 inline constexpr std::size_t kSnapshotPartitionCount = 16;
 
-std::string encode_snapshot_metadata(std::uint64_t digest);
-Result<std::uint64_t> decode_snapshot_digest(std::string_view metadata);
+std::string encode_snapshot_metadata(const store::SnapshotDigests& digests);
+Result<store::SnapshotDigests> decode_snapshot_digests(std::string_view metadata);
 
 // Each replaces the contents of `output`.
 void compress_section(std::string_view effects, std::string& output);
@@ -29,12 +30,17 @@ Status decompress_section(std::string_view section, std::string& output);
 // Returns the effects of a section that are to be loaded. It is called on several threads.
 using SectionFilter = std::function<Result<std::string>(std::string_view effects)>;
 
-// Loads the partitions on up to `thread_count` threads and checks the digest. Blocks. `percent`
+// Receives the part of the data that its thread has loaded, after each section. An error ends the
+// load.
+using LoadObserver = std::function<Status(const store::Database& part)>;
+
+// Loads the partitions on up to `thread_count` threads and checks the digests. Blocks. `percent`
 // receives the progress. With a `filter`, only the checksums of the sections are checked.
 Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& download,
                                                        std::size_t thread_count,
                                                        std::atomic<std::uint32_t>& percent,
                                                        const std::stop_token& stop_token,
-                                                       const SectionFilter& filter = {});
+                                                       const SectionFilter& filter = {},
+                                                       const LoadObserver& observer = {});
 
 }  // namespace keelkv::shard

@@ -18,16 +18,16 @@ void check_snapshot(Database& database) {
   Database loaded;
   SnapshotVerifier verifier;
   while (const auto section = writer.take_section()) {
-    KEELKV_CHECK(verifier.add_section(section->effects));
+    KEELKV_CHECK(verifier.add_section(*section));
     KEELKV_CHECK(loaded.load_snapshot_section(section->effects));
   }
-  KEELKV_CHECK(verifier.finish(database.get_digest()));
+  KEELKV_CHECK(verifier.finish(writer.get_digests()));
   KEELKV_CHECK(loaded.get_digest() == database.get_digest());
 }
 
 void check_effects(std::string_view effects) {
   std::ignore = filter_effects(effects, SlotSet().set(0));
-  std::ignore = SnapshotVerifier().add_section(effects);
+  std::ignore = SnapshotVerifier().add_section({.effects = std::string(effects)});
   std::ignore = Database().load_snapshot_section(effects);
 
   Database primary;

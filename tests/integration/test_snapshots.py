@@ -91,6 +91,52 @@ def test_primary_without_replicas_trims_its_log(start_cluster: StartCluster) -> 
         assert connection.execute("GET", "key") == "last"
 
 
+@pytest.mark.parametrize("has_earlier_snapshot", [False, True])
+def test_diverged_primary_without_replicas_is_rebuilt_before_it_trims(
+    start_cluster: StartCluster, has_earlier_snapshot: bool
+) -> None:
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, settings=FIXED_PRIMARY_SETTINGS)
+    cluster.kill_nodes(*DATA_NODES)
+    # No digest in the log reveals the divergence.
+    cluster.start_nodes("data-b1", environment={"KEELKV_ENABLE": "bug_omit_digest"})
+    write_every_type(cluster)
+    if has_earlier_snapshot:
+        cluster.run_cluster("snapshot")
+    expected = read_every_type(cluster)[:-1]
+    with cluster.create_client() as client:
+        client.execute("SET", "key", "value")
+    cluster.kill_nodes("data-b1")
+    cluster.start_nodes("data-a1", environment={"KEELKV_ENABLE": "bug_skip_records_until_rebuild"})
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") is None
+    cluster.run_cluster("snapshot")
+
+    cluster.kill_nodes("data-a1")
+    cluster.start_nodes(*DATA_NODES)
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") == "value"
+    assert read_every_type(cluster)[:-1] == expected
+
+
+def test_primary_without_memory_for_a_check_trims_only_on_request(
+    start_cluster: StartCluster,
+) -> None:
+    settings = {"data_nodes.max_memory": "200MiB", "snapshots.min_log_size": "130MiB"}
+    cluster = start_cluster(settings=FIXED_PRIMARY_SETTINGS | settings)
+    primary = cluster.wait_for_primary()["node"]
+    cluster.kill_nodes(*(name for name in DATA_NODES if name != primary))
+    generator = random.Random(0)
+    with cluster.connect_to_primary() as connection:
+        for index in range(2400):
+            connection.execute("SET", index % 1100, generator.randbytes(100_000))
+    wait_until(
+        lambda: "cannot check it" in str(cluster.get_status()["problems"]), "the snapshot fails"
+    )
+    assert cluster.get_shard()["snapshot_lsn"] == 0
+    cluster.run_cluster("snapshot")
+    assert cluster.get_shard()["snapshot_lsn"] > 0
+
+
 def test_full_disks_are_trimmed_without_an_operator(start_cluster: StartCluster) -> None:
     settings = {"log_nodes.max_disk_size": "200MiB", "snapshots.min_log_size": "100GiB"}
     cluster = start_cluster(settings=settings)

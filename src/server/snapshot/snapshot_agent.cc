@@ -13,6 +13,8 @@ constexpr Duration kRequestRetryInterval = 20ms;
 // This is longer than the age of a session's status, which must reflect a snapshot before the next
 // starts.
 constexpr Duration kMinSnapshotInterval = 2s;
+// A primary that could not check its snapshot has done much work, and will likely fail again.
+constexpr Duration kUncheckedRetryInterval = 30s;
 constexpr Duration kLoadPollInterval = 5ms;
 constexpr Duration kLoadRetryInterval = 500ms;
 
@@ -143,10 +145,9 @@ void SnapshotAgent::consider_snapshot() {
         is_requested_ &= !shard_.get_primary_node().empty();
         return schedule_timer_.start_after(kRequestRetryInterval);
       }
-      is_requested_ = false;
       job_ = std::make_unique<SnapshotJob>(
           loop_, shard_, make_transfer_options(std::move(permit), /*min_snapshot_lsn=*/0),
-          newest_snapshot_.lsn, context_.memory_budget,
+          newest_snapshot_.lsn, context_.memory_budget, std::exchange(is_requested_, false),
           [this](Result<std::uint64_t> size_bytes) { handle_job_result(std::move(size_bytes)); });
     }
   }
@@ -166,9 +167,10 @@ void SnapshotAgent::handle_job_result(Result<std::uint64_t> size_bytes) {
   } else if (size_bytes.error().code == ErrorCode::kCancelled) {
     log_info("shard {}: snapshot cancelled: {}", shard_.get_id(), size_bytes.error().message);
   } else if (size_bytes.error().code == ErrorCode::kCorruption) {
-    // The verifier's error: the data in memory is not what the writes produced.
+    // The data in memory is not what the writes produced.
     shard_.get_rebuilder().report_corruption(size_bytes.error());
   } else {
+    if (job->has_failed_replay()) next_scheduled_time_ = now + kUncheckedRetryInterval;
     report_problem("the last snapshot failed: " + size_bytes.error().message);
   }
 }

@@ -55,11 +55,13 @@ bool is_needed_to_resume_log(const log::SessionStatus& status, log::Position pos
 }  // namespace
 
 SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options,
-                         Lsn confirmed_lsn, MemoryBudget* budget, Callback callback)
+                         Lsn confirmed_lsn, MemoryBudget* budget, bool is_required,
+                         Callback callback)
     : shard_(shard),
       callback_(std::move(callback)),
       position_(select_cut(shard.get_log_session())),
       epoch_at_cut_(shard.get_epoch()),
+      is_required_(is_required),
       is_cut_confirmed_(confirmed_lsn == position_.lsn),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
       budget_(budget),
@@ -68,7 +70,8 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
               {.partition_count = shard::kSnapshotPartitionCount,
                .section_bytes = select_section_bytes(options.max_memory_bytes),
                .step_cost_bytes = kStepCostBytes}),
-      uploader_(std::move(options)),
+      options_(std::move(options)),
+      uploader_(options_),
       step_job_(loop.get_background_scheduler(), [this] { resume(); }),
       poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {
   reach_injection_point("snapshot_started");
@@ -89,7 +92,7 @@ void SnapshotJob::resume() {
   if (shard_.is_offloaded()) return poll_timer_.start_after(kOffloadPollInterval);
   if (auto result = uploader_.poll()) return finish(*std::move(result));
   if (Status status = check_cut(); !status) return finish(std::unexpected(status.error()));
-
+  if (Status status = compare_with_log(); !status) return finish(std::unexpected(status.error()));
   if (Status status = reserve_queue_memory(); !status)
     return finish(std::unexpected(status.error()));
 
@@ -149,12 +152,43 @@ Status SnapshotJob::reserve_queue_memory() {
                     queued_bytes);
 }
 
+Status SnapshotJob::compare_with_log() {
+  is_cut_confirmed_ |= shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
+  if (is_cut_confirmed_ || is_publishing_ || !is_cut_committed_ ||
+      shard_.get_role() != shard::Role::kPrimary) {
+    log_digest_task_.reset();
+    return {};
+  }
+  if (!log_digest_task_)
+    log_digest_task_.emplace(options_, position_, shard_.get_database().get_memory_bytes(),
+                             budget_);
+  const std::optional<Result<std::uint64_t>> digest = log_digest_task_->poll();
+  if (!digest) return {};
+  if (*digest && **digest != writer_.get_digests().ordered) {
+    return make_error(ErrorCode::kCorruption,
+                      "state digest {:016x} differs from the log's at LSN {}",
+                      *writer_.get_digests().ordered, position_.lsn);
+  }
+  if (!*digest) {
+    const Error& error = digest->error();
+    if (error.code == ErrorCode::kCancelled) return std::unexpected(error);
+    // If the log is damaged, only this snapshot can rebuild a copy.
+    if (!is_required_ && error.code != ErrorCode::kCorruption &&
+        shard_.get_log_session().get_status().space_level < SpaceLevel::kLow) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the primary cannot check it without a replica: {}", error.message);
+    }
+    log_warning("shard {}: the snapshot at LSN {} is not compared with the log: {}",
+                shard_.get_id(), position_.lsn, error.message);
+  }
+  is_cut_confirmed_ = true;
+  return {};
+}
+
 Status SnapshotJob::publish_when_confirmed() {
   if (is_publishing_ || !writer_.is_complete() || !is_cut_committed_) return {};
-  const bool is_state_confirmed =
-      is_cut_confirmed_ || shard_.get_role() == shard::Role::kPrimary ||
-      shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
-  if (!is_state_confirmed) {
+  if (!is_cut_confirmed_) {
+    if (log_digest_task_) return {};
     const MonotonicTime now = MonotonicClock::now();
     const Lsn commit_lsn = shard_.get_commit_lsn();
     if (std::exchange(last_commit_lsn_, commit_lsn) != commit_lsn) last_commit_time_ = now;
@@ -172,7 +206,7 @@ Status SnapshotJob::publish_when_confirmed() {
              shard_.get_id(), position_.lsn);
   }
   is_publishing_ = true;
-  uploader_.publish(position_, timestamp_, writer_.get_digest());
+  uploader_.publish(position_, timestamp_, writer_.get_digests());
   return {};
 }
 

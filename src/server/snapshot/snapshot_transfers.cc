@@ -8,6 +8,7 @@
 #include "base/injection.h"
 #include "base/thread_start.h"
 #include "io/thread_pool.h"
+#include "server/snapshot/log_replay.h"
 #include "shard/snapshot_format.h"
 #include "store/snapshot/snapshot_verifier.h"
 
@@ -23,6 +24,26 @@ Status start_background_thread(const char* name, Body body) {
                           }));
   thread.detach();
   return {};
+}
+
+template <typename Value>
+struct BackgroundResult {
+  std::stop_source stop_source;
+  // Belongs to the worker once `is_finished` is set.
+  std::optional<Result<Value>> result;
+  std::atomic<bool> is_finished = false;
+};
+
+// Stores the result of `task(*state)` in `state`, which is a BackgroundResult.
+template <typename State, typename Task>
+void start_task(const char* name, const std::shared_ptr<State>& state, Task task) {
+  const Status status = start_background_thread(name, [state, task = std::move(task)] {
+    state->result = task(*state);
+    state->is_finished = true;
+  });
+  if (status) return;
+  state->result = std::unexpected(status.error());
+  state->is_finished = true;
 }
 
 Result<LoadedSnapshot> download_and_load(const TransferOptions& options, Lsn min_lsn,
@@ -90,14 +111,14 @@ class SnapshotUploader::SharedState {
     while (true) {
       KEELKV_ASSIGN_OR_RETURN(const auto section, wait_for_section());
       if (!section) break;
-      KEELKV_RETURN_IF_ERROR(verifier.add_section(section->effects));
+      KEELKV_RETURN_IF_ERROR(verifier.add_section(*section));
       shard::compress_section(section->effects, compressed);
       KEELKV_RETURN_IF_ERROR(upload.add_section(section->partition, compressed));
       reach_injection_point("snapshot_section_uploaded");
       uploaded_bytes += compressed.size();
       queued_bytes -= section->effects.size();
     }
-    KEELKV_RETURN_IF_ERROR(verifier.finish(*shard::decode_snapshot_digest(description->metadata)));
+    KEELKV_RETURN_IF_ERROR(verifier.finish(*shard::decode_snapshot_digests(description->metadata)));
     reach_injection_point("snapshot_before_publish");
     KEELKV_RETURN_IF_ERROR(upload.publish(*description));
     return uploaded_bytes;
@@ -125,12 +146,12 @@ void SnapshotUploader::add_section(store::SnapshotSection section) {
 std::size_t SnapshotUploader::get_queued_bytes() const { return state_->queued_bytes; }
 
 void SnapshotUploader::publish(log::Position position, UnixMilliseconds timestamp,
-                               std::uint64_t digest) {
+                               const store::SnapshotDigests& digests) {
   state_->update([&] {
     state_->description = {.lsn = position.lsn,
                            .epoch = position.epoch,
                            .timestamp = timestamp,
-                           .metadata = shard::encode_snapshot_metadata(digest)};
+                           .metadata = shard::encode_snapshot_metadata(digests)};
   });
 }
 
@@ -140,25 +161,33 @@ std::optional<Result<std::uint64_t>> SnapshotUploader::poll() const {
   return lock ? state_->result : std::nullopt;
 }
 
-struct SnapshotLoader::SharedState {
-  std::stop_source stop_source;
+struct LogDigestTask::SharedState : BackgroundResult<std::uint64_t> {};
+
+LogDigestTask::LogDigestTask(TransferOptions options, log::Position position,
+                             std::uint64_t expected_bytes, MemoryBudget* budget)
+    : state_(std::make_shared<SharedState>()) {
+  start_task("log-digest", state_, [=, options = std::move(options)](SharedState& state) {
+    return compute_log_digest(options, position, expected_bytes, budget,
+                              state.stop_source.get_token());
+  });
+}
+
+LogDigestTask::~LogDigestTask() { state_->stop_source.request_stop(); }
+
+std::optional<Result<std::uint64_t>> LogDigestTask::poll() const {
+  return state_->is_finished ? state_->result : std::nullopt;
+}
+
+struct SnapshotLoader::SharedState : BackgroundResult<LoadedSnapshot> {
   std::atomic<std::uint32_t> percent = 0;
-  // Belongs to the worker once `is_finished` is set.
-  std::optional<Result<LoadedSnapshot>> result;
-  std::atomic<bool> is_finished = false;
 };
 
 SnapshotLoader::SnapshotLoader(TransferOptions options, Lsn min_lsn, std::size_t thread_count)
     : state_(std::make_shared<SharedState>()) {
-  const Status status = start_background_thread(
-      "snapshot-load", [state = state_, options = std::move(options), min_lsn, thread_count] {
-        state->result = download_and_load(options, min_lsn, thread_count, state->percent,
-                                          state->stop_source.get_token());
-        state->is_finished = true;
-      });
-  if (status) return;
-  state_->result = std::unexpected(status.error());
-  state_->is_finished = true;
+  start_task("snapshot-load", state_, [=, options = std::move(options)](SharedState& state) {
+    return download_and_load(options, min_lsn, thread_count, state.percent,
+                             state.stop_source.get_token());
+  });
 }
 
 SnapshotLoader::~SnapshotLoader() { state_->stop_source.request_stop(); }

@@ -8,11 +8,13 @@
 #include <optional>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "io/peer_channel.h"
 #include "log/protocol/entry.h"
 #include "log/snapshot/snapshot_index.h"
 #include "store/database.h"
 #include "store/snapshot/section_builder.h"
+#include "store/snapshot/snapshot_digests.h"
 
 namespace keelkv::server {
 
@@ -52,14 +54,31 @@ class SnapshotUploader {
   std::size_t get_queued_bytes() const;
 
   // Call this after the last section. It publishes the snapshot and trims the log, if the sections
-  // have `digest`.
-  void publish(log::Position position, UnixMilliseconds timestamp, std::uint64_t digest);
+  // have `digests`.
+  void publish(log::Position position, UnixMilliseconds timestamp,
+               const store::SnapshotDigests& digests);
 
   // Returns the uploaded size in bytes once the snapshot is published, or the error.
   std::optional<Result<std::uint64_t>> poll() const;
 
  private:
   class SharedState;
+  std::shared_ptr<SharedState> state_;
+};
+
+// Runs compute_log_digest().
+class LogDigestTask {
+ public:
+  LogDigestTask(TransferOptions options, log::Position position, std::uint64_t expected_bytes,
+                MemoryBudget* budget);
+  LogDigestTask(const LogDigestTask&) = delete;
+  LogDigestTask& operator=(const LogDigestTask&) = delete;
+  ~LogDigestTask();
+
+  std::optional<Result<std::uint64_t>> poll() const;
+
+ private:
+  struct SharedState;
   std::shared_ptr<SharedState> state_;
 };
 

@@ -6,8 +6,10 @@
 
 namespace keelkv::store {
 
-Status SnapshotVerifier::add_section(std::string_view effects) {
-  EffectReader reader(effects);
+Status SnapshotVerifier::add_section(const SnapshotSection& section) {
+  EffectReader reader(section.effects);
+  auto run_start = section.run_starts.begin();
+  std::size_t insertion_count = 0;
   PartialKey key;
   TableId table = 0;
   std::string_view name;
@@ -26,7 +28,13 @@ Status SnapshotVerifier::add_section(std::string_view effects) {
                             std::holds_alternative<effect::CreateValue>(next.effect);
       key = is_first ? PartialKey{} : resume_key(table, name);
     }
-    if (!add_effect(next.effect, key) || key.type == ValueType::kNone) {
+    bool is_valid = true;
+    if (std::holds_alternative<effect::InsertElement>(next.effect)) {
+      if (run_start != section.run_starts.end() && run_start->insertion_index == insertion_count)
+        is_valid = key.list_order.begin_run(run_start++->final_index);
+      ++insertion_count;
+    }
+    if (!is_valid || !add_effect(next.effect, key) || key.type == ValueType::kNone) {
       return make_error(ErrorCode::kCorruption, "snapshot has unexpected opcode {} for key {:?}",
                         next.effect.index(), name.substr(0, 100));
     }
@@ -51,6 +59,10 @@ bool SnapshotVerifier::add_effect(const Effect& any_effect, PartialKey& key) {
                      is_defined_by_dictionary_id_.try_emplace(update.dictionary_id, false);
                    key = {update.type, update.deadline,
                           CompressedValue{.block = update.block}.compute_digest()};
+                   if (kVersion > 1 && update.type == ValueType::kList) {
+                     ByteReader reader(update.block);
+                     key.compressed_order_digest = BlockHeader::read_from(reader).order_digest;
+                   }
                    return true;
                  },
                  [&](const CreateValue& creation) {
@@ -76,7 +88,8 @@ bool SnapshotVerifier::add_effect(const Effect& any_effect, PartialKey& key) {
                    return add_elements(compute_score_digest(change.member, change.score));
                  },
                  [&](const InsertElement& change) {
-                   return add_elements(compute_member_digest(change.element));
+                   return key.list_order.add_element(change) &&
+                          add_elements(compute_member_digest(change.element));
                  },
                  [](const auto&) { return false; }},
       any_effect);
@@ -98,11 +111,14 @@ void SnapshotVerifier::suspend_key(TableId table, std::string_view name, const P
 }
 
 void SnapshotVerifier::add_key(TableId table, std::string_view name, const PartialKey& key) {
-  digest_ += compute_key_digest(compute_name_digest(table, name), key.type, key.deadline,
-                                key.value_digest);
+  const std::uint64_t name_digest = compute_name_digest(table, name);
+  digest_ += compute_key_digest(name_digest, key.type, key.deadline, key.value_digest);
+  if (key.type != ValueType::kList) return;
+  const std::uint32_t order = key.compressed_order_digest + key.list_order.compute_order_digest();
+  order_digest_ += combine_digest(name_digest, order) - combine_digest(name_digest, 0);
 }
 
-Status SnapshotVerifier::finish(std::uint64_t expected_digest) {
+Status SnapshotVerifier::finish(const SnapshotDigests& expected) {
   for (const auto& [location, key] : std::exchange(partial_keys_, {})) {
     add_key(location.first, location.second, key);
   }
@@ -110,9 +126,7 @@ Status SnapshotVerifier::finish(std::uint64_t expected_digest) {
     if (!is_defined)
       return make_error(ErrorCode::kCorruption, "snapshot lacks dictionary {:016x}", id);
   }
-  if (digest_ == expected_digest) return {};
-  return make_error(ErrorCode::kCorruption, "snapshot has digest {:016x}, expected {:016x}",
-                    digest_, expected_digest);
+  return check_snapshot_digests(digest_, digest_ + order_digest_, expected);
 }
 
 }  // namespace keelkv::store

@@ -8,17 +8,20 @@
 
 #include "base/result.h"
 #include "store/effects.h"
+#include "store/snapshot/list_order_verifier.h"
+#include "store/snapshot/section_builder.h"
+#include "store/snapshot/snapshot_digests.h"
 
 namespace keelkv::store {
 
-// Computes the digest that a Database would have after loading a snapshot, from the bytes of its
-// sections and in constant memory. A writer's digest is maintained incrementally, so a mismatch
+// Computes the digests that a Database would have after loading a snapshot, from the bytes of its
+// sections and in bounded memory. A writer's digest is maintained incrementally, so a mismatch
 // reveals memory corruption as well as a wrong scan.
 class SnapshotVerifier {
  public:
   // The sections of a partition must be added in order.
-  Status add_section(std::string_view effects);
-  Status finish(std::uint64_t expected_digest);
+  Status add_section(const SnapshotSection& section);
+  Status finish(const SnapshotDigests& expected);
 
  private:
   struct PartialKey {
@@ -27,6 +30,8 @@ class SnapshotVerifier {
     std::uint64_t value_digest = 0;
     // These are the elements, or the bytes of a string, that have yet to appear.
     std::uint64_t remaining_count = 0;
+    std::uint32_t compressed_order_digest = 0;
+    ListOrderVerifier list_order = {};
   };
 
   bool add_effect(const Effect& effect, PartialKey& key);
@@ -38,6 +43,7 @@ class SnapshotVerifier {
   std::map<std::pair<TableId, std::string>, PartialKey> partial_keys_;
   std::map<std::uint64_t, bool> is_defined_by_dictionary_id_;
   std::uint64_t digest_ = 0;
+  std::uint64_t order_digest_ = 0;
 };
 
 }  // namespace keelkv::store

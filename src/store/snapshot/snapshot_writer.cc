@@ -62,7 +62,10 @@ class SnapshotWriter::Implementation final : public MutationListener {
   Implementation(Database& database, const SnapshotOptions& options)
       : state_(&database.get_state()),
         options_(options),
-        digest_(options.slots ? database.get_digest(*options.slots) : database.get_digest()),
+        digests_(options.slots
+                     ? SnapshotDigests{database.get_digest(*options.slots),
+                                       database.get_ordered_digest(*options.slots)}
+                     : SnapshotDigests{database.get_digest(), database.get_ordered_digest()}),
         cut_undo_sequence_(state_->undo_log.get_end_sequence()),
         cut_expansion_count_(state_->key_expander.get_total_expansion_count()) {
     KEELKV_CHECK(options.partition_count > 0);
@@ -116,7 +119,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
     return !is_aborted_ && std::ranges::all_of(partitions_, &Partition::is_complete);
   }
   bool is_aborted() const { return is_aborted_; }
-  std::uint64_t get_digest() const { return digest_; }
+  SnapshotDigests get_digests() const { return digests_; }
 
   void before_key_change(const KeyLocation& location, const Entry* entry) override {
     if (is_aborted_ || !is_in_scope(location.table)) return;
@@ -305,7 +308,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
   // It is null after detach().
   DatabaseState* state_;
   const SnapshotOptions options_;
-  const std::uint64_t digest_;
+  const SnapshotDigests digests_;
   const std::uint64_t cut_undo_sequence_;
   const std::uint64_t cut_expansion_count_;
 
@@ -337,6 +340,6 @@ bool SnapshotWriter::is_complete() const { return implementation_->is_complete()
 
 bool SnapshotWriter::is_aborted() const { return implementation_->is_aborted(); }
 
-std::uint64_t SnapshotWriter::get_digest() const { return implementation_->get_digest(); }
+SnapshotDigests SnapshotWriter::get_digests() const { return implementation_->get_digests(); }
 
 }  // namespace keelkv::store

@@ -6,6 +6,7 @@
 #include "base/slot.h"
 #include "store/database.h"
 #include "store/snapshot/section_builder.h"
+#include "store/snapshot/snapshot_digests.h"
 
 namespace keelkv::store {
 
@@ -45,7 +46,7 @@ class SnapshotWriter {
   bool is_aborted() const;
 
   // Returns the digest of the state at the cut.
-  std::uint64_t get_digest() const;
+  SnapshotDigests get_digests() const;
 
  private:
   class Implementation;

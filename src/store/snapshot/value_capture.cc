@@ -71,6 +71,8 @@ class CaptureBase : public ValueCapture {
     output_.write(table_, name_, effect);
   }
 
+  void begin_list_run(std::size_t final_index) { output_.begin_list_run(final_index); }
+
   Allocator& get_allocator() const { return allocator_; }
 
   // Returns whether this is the member's first change since the capture began.
@@ -321,6 +323,7 @@ class ListCapture final : public CaptureBase {
     std::size_t index = run.original_index;
     for (std::size_t earlier = 0; earlier < run_index; ++earlier) index -= runs_[earlier].count;
     const std::size_t end_index = index + run.count;
+    begin_list_run(run.original_index);
     get_value().get_if<List>()->visit_forward(run.index, [&](std::string_view element) {
       write(effect::InsertElement{index, element});
       return ++index < end_index;

@@ -185,7 +185,7 @@ void ModelCluster::write_snapshot(ShardId id, Log& log) {
     while (const auto section = writer.take_section()) {
       shard::compress_section(section->effects, log.snapshot_sections.emplace_back());
     }
-    log.snapshot_index.description.metadata = shard::encode_snapshot_metadata(writer.get_digest());
+    log.snapshot_index.description.metadata = shard::encode_snapshot_metadata(writer.get_digests());
   }
   for (const std::string& section : log.snapshot_sections) {
     log.snapshot_index.sections.push_back({0, section.size(), compute_checksum(section)});

@@ -37,7 +37,7 @@ class SnapshotFormatTest : public testing::Test, public log::SnapshotDownload {
       compress_section(section->effects, sections_.emplace_back());
       index_.sections.push_back({.tag = section->partition, .size_bytes = sections_.back().size()});
     }
-    index_.description.metadata = encode_snapshot_metadata(writer.get_digest());
+    index_.description.metadata = encode_snapshot_metadata(writer.get_digests());
   }
 
   const log::SnapshotIndex& get_index() const override { return index_; }
@@ -81,6 +81,14 @@ TEST_F(SnapshotFormatTest, ParallelLoadRestoresKeysAndTheirExpiry) {
 TEST_F(SnapshotFormatTest, MissingSectionFailsDigestCheck) {
   index_.sections.pop_back();
   EXPECT_THAT(get_load_error(), HasSubstr("digest"));
+}
+
+TEST_F(SnapshotFormatTest, OrderedDigestIsCheckedIfItIsStored) {
+  index_.description.metadata = encode_snapshot_metadata({source_.get_digest()});
+  EXPECT_EQ(get_load_error(), "");
+  index_.description.metadata =
+      encode_snapshot_metadata({source_.get_digest(), source_.get_ordered_digest() + 1});
+  EXPECT_THAT(get_load_error(), HasSubstr("ordered digest"));
 }
 
 TEST_F(SnapshotFormatTest, FlippedBitIsRefused) {

@@ -448,12 +448,12 @@ TEST_F(CompressionTest, SnapshotLoadsWithoutExpandingAndBeforeItsDictionary) {
   for (const std::size_t partition : {1, 0}) {
     for (const SnapshotSection& section : sections) {
       if (section.partition != partition) continue;
-      ASSERT_TRUE(verifier.add_section(section.effects));
+      ASSERT_TRUE(verifier.add_section(section));
       ASSERT_TRUE(database_->load_snapshot_section(section.effects));
     }
     EXPECT_EQ(database_->finish_loading().has_value(), partition == 0);
   }
-  EXPECT_TRUE(verifier.finish(digest));
+  EXPECT_TRUE(verifier.finish({digest}));
   EXPECT_EQ(database_->get_digest(), digest);
   EXPECT_EQ(count_compressed_keys(), kKeyCount);
   EXPECT_EQ(database_->get_statistics().decompression_count, 0);
@@ -483,9 +483,8 @@ TEST_F(CompressionTest, KeysThatChangeDuringASnapshotOrMoveAreCompressedAgain) {
               kHashCount * kFieldBytes / 4);
     SnapshotVerifier verifier;
     while (!writer.is_complete()) writer.run_step();
-    while (const auto section = writer.take_section())
-      ASSERT_TRUE(verifier.add_section(section->effects));
-    EXPECT_TRUE(verifier.finish(writer.get_digest()));
+    while (const auto section = writer.take_section()) ASSERT_TRUE(verifier.add_section(*section));
+    EXPECT_TRUE(verifier.finish(writer.get_digests()));
   }
 }
 
@@ -518,8 +517,8 @@ TEST_F(CompressionTest, DamagedBlockFailsVerificationAndLoading) {
   std::string effects = take_snapshot().at(0).effects;
   effects[effects.size() / 2] ^= 1;
   SnapshotVerifier verifier;
-  ASSERT_TRUE(verifier.add_section(effects));
-  EXPECT_FALSE(verifier.finish(digest));
+  ASSERT_TRUE(verifier.add_section({.effects = std::string(effects)}));
+  EXPECT_FALSE(verifier.finish({digest}));
   ASSERT_TRUE(database_->load_snapshot_section(effects));
   EXPECT_EQ(count_compressed_keys(), 1);
   EXPECT_NE(database_->get_digest(), digest);

@@ -18,19 +18,20 @@ std::vector<SnapshotSection> take_sections(SnapshotWriter& writer) {
 }
 
 // Loads each partition into its own database, as the parallel loader does.
-void load_sections(const std::vector<SnapshotSection>& sections, std::uint64_t digest,
+void load_sections(const std::vector<SnapshotSection>& sections, const SnapshotDigests& digests,
                    Database& database) {
   std::map<std::size_t, Database> partitions;
   SnapshotVerifier verifier;
   for (const SnapshotSection& section : sections) {
     const Status loaded = partitions[section.partition].load_snapshot_section(section.effects);
     ASSERT_TRUE(loaded) << loaded.error().message;
-    const Status verified = verifier.add_section(section.effects);
+    const Status verified = verifier.add_section(section);
     ASSERT_TRUE(verified) << verified.error().message;
   }
   for (auto& [index, partition] : partitions) ASSERT_TRUE(database.merge_from(partition));
-  EXPECT_TRUE(verifier.finish(digest));
-  EXPECT_EQ(database.get_digest(), digest);
+  EXPECT_TRUE(verifier.finish(digests));
+  EXPECT_EQ(database.get_digest(), digests.unordered);
+  EXPECT_EQ(database.get_ordered_digest(), digests.ordered);
 }
 
 class ConcurrentWritesTest : public testing::TestWithParam<int> {
@@ -83,7 +84,7 @@ TEST_P(ConcurrentWritesTest, SnapshotHoldsStateAtItsCut) {
     writer.run_step();
   }
   Database loaded;
-  load_sections(take_sections(writer), writer.get_digest(), loaded);
+  load_sections(take_sections(writer), writer.get_digests(), loaded);
   EXPECT_TRUE(workload_.read_all(loaded) == expected);
   EXPECT_TRUE(workload_.read_all(source_) == model_);
 }
@@ -164,7 +165,7 @@ TEST_F(SnapshotTest, SkipsNewKeyJustBehindScanInTableThatWasEmptiedAndRefilled) 
   set_strings(0, kKeyCount, "");
   set_strings(new_index, 1, "new");
   while (!writer.is_complete()) step_and_load();
-  EXPECT_EQ(loaded.get_digest(), writer.get_digest());
+  EXPECT_EQ(loaded.get_digest(), writer.get_digests().unordered);
 }
 
 TEST_F(SnapshotTest, UndoOfWriteBeforeCutAborts) {
@@ -199,6 +200,39 @@ TEST_F(SnapshotTest, WriterAndExporterMayOutliveDatabase) {
   EXPECT_TRUE(exporter.is_invalid());
 }
 
+TEST_F(SnapshotTest, VerifierDetectsAnotherListOrder) {
+  Transaction& transaction = database_->begin({.lsn = 1});
+  Key key = transaction.open("list");
+  for (const char* element : {"a", "b", "c"})
+    transaction.push_element(key, ListEnd::kBack, element);
+  std::ignore = transaction.finish();
+  const SnapshotDigests digests = SnapshotWriter(*database_, {}).get_digests();
+
+  struct Insertion {
+    std::size_t final_index;
+    effect::InsertElement effect;
+  };
+  const auto is_accepted = [&](const std::vector<Insertion>& insertions) {
+    SectionQueue queue;
+    SectionBuilder builder(0, /*section_bytes=*/1, queue);
+    const TableId table = get_key_slot("list");
+    builder.write(table, "list", effect::CreateValue{ValueType::kList, 3});
+    for (const auto& [final_index, effect] : insertions) {
+      builder.begin_list_run(final_index);
+      builder.write(table, "list", effect);
+    }
+    builder.finish_section();
+    SnapshotVerifier verifier;
+    const auto add_section = [&](const auto& section) {
+      return verifier.add_section(section).has_value();
+    };
+    return std::ranges::all_of(queue.sections, add_section) && verifier.finish(digests);
+  };
+  EXPECT_TRUE(is_accepted({{2, {0, "c"}}, {0, {0, "a"}}, {1, {1, "b"}}}));
+  EXPECT_FALSE(is_accepted({{0, {0, "a"}}, {1, {1, "c"}}, {2, {2, "b"}}}));
+  EXPECT_FALSE(is_accepted({{2, {0, "c"}}, {0, {0, "a"}}, {1, {2, "b"}}}));
+}
+
 TEST_F(SnapshotTest, VerifierDetectsCorruptedMemory) {
   set_strings(0, 10, "value");
   Transaction& transaction = database_->begin({.mode = TransactionMode::kReplica});
@@ -208,8 +242,8 @@ TEST_F(SnapshotTest, VerifierDetectsCorruptedMemory) {
   SnapshotWriter writer(*database_, {});
   writer.run_step();
   SnapshotVerifier verifier;
-  EXPECT_TRUE(verifier.add_section(writer.take_section()->effects));
-  EXPECT_FALSE(verifier.finish(writer.get_digest()));
+  EXPECT_TRUE(verifier.add_section(*writer.take_section()));
+  EXPECT_FALSE(verifier.finish(writer.get_digests()));
 }
 
 }  // namespace

@@ -1,0 +1,116 @@
+#include "server/snapshot/log_replay.h"
+
+#include <algorithm>
+
+#include "log/snapshot/bulk_client.h"
+#include "shard/divergence_monitor.h"
+#include "shard/group_replayer.h"
+#include "shard/receipt.h"
+#include "shard/snapshot_format.h"
+
+namespace keelkv::server {
+namespace {
+
+// Replays the log of one member.
+class LogReplay {
+ public:
+  LogReplay(const TransferOptions& options, const io::PeerAddress& member,
+            std::uint64_t expected_bytes, MemoryBudget* budget, std::stop_token stop_token)
+      : options_(options),
+        member_(member),
+        expected_bytes_(expected_bytes),
+        budget_(budget),
+        stop_token_(std::move(stop_token)) {}
+
+  Result<std::uint64_t> compute_digest(log::Position position) {
+    KEELKV_RETURN_IF_ERROR(reserve_memory(*database_));
+    KEELKV_RETURN_IF_ERROR(load_snapshot());
+    log::BulkClient client(options_.peer_context, member_);
+    while (end_.lsn < position.lsn) {
+      KEELKV_ASSIGN_OR_RETURN(const std::string entries,
+                              client.call(log::ReadEntries{options_.shard_id, end_, position.lsn},
+                                          log::BulkClient::kTransferTimeout));
+      for (std::string_view remaining = entries; !remaining.empty();) {
+        const std::optional<log::EntryView> entry = log::take_verified_entry(remaining);
+        if (!entry || entry->header.first_lsn != end_.lsn + 1)
+          return make_error(ErrorCode::kCorruption, "the entry after LSN {} is damaged", end_.lsn);
+        KEELKV_RETURN_IF_ERROR(apply_entry(*entry));
+      }
+    }
+    if (end_.lsn > position.lsn)
+      return make_error(ErrorCode::kCancelled, "the log has a snapshot at LSN {}", end_.lsn);
+    if (end_ == position) return database_->get_ordered_digest();
+    return make_error(ErrorCode::kNotFound, "node {} has epoch {} at LSN {}", member_.node,
+                      end_.epoch, end_.lsn);
+  }
+
+ private:
+  Status reserve_memory(const store::Database& database) {
+    if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
+    const std::uint64_t needed_bytes =
+        std::max<std::uint64_t>(expected_bytes_, database.get_memory_bytes());
+    if (memory_.try_resize(needed_bytes) &&
+        (budget_ == nullptr || !budget_->is_exhausted(MemoryUse::kRead))) {
+      return {};
+    }
+    return make_error(ErrorCode::kNoSpace, "a second copy of {} bytes does not fit into max_memory",
+                      needed_bytes);
+  }
+
+  Status load_snapshot() {
+    const auto download =
+        log::SnapshotDownload::open(options_.peer_context, {member_}, options_.shard_id, 0);
+    if (!download && download.error().code == ErrorCode::kNotFound) return {};
+    if (!download) return std::unexpected(download.error());
+    std::atomic<std::uint32_t> percent = 0;
+    KEELKV_ASSIGN_OR_RETURN(
+        database_, shard::load_database(**download, /*thread_count=*/1, percent, stop_token_, {},
+                                        std::bind_front(&LogReplay::reserve_memory, this)));
+    const log::SnapshotDescription& description = (*download)->get_index().description;
+    end_ = {description.epoch, description.lsn};
+    return {};
+  }
+
+  Status apply_entry(const log::EntryView& entry) {
+    Status status;
+    entry.for_each_record([&](Lsn, std::string_view record) {
+      record = shard::strip_forwarding_data(record);
+      if (!status || record.empty() || shard::is_digest_record(record)) return;
+      status = shard::is_group_record(record) ? group_replayer_.apply_record(*database_, record)
+                                              : database_->apply_record(record);
+      if (status) status = reserve_memory(*database_);
+    });
+    while (database_->has_background_work()) database_->run_background_step();
+    end_ = entry.get_end();
+    return status;
+  }
+
+  const TransferOptions& options_;
+  const io::PeerAddress& member_;
+  const std::uint64_t expected_bytes_;
+  MemoryBudget* const budget_;
+  const std::stop_token stop_token_;
+  MemoryReservation memory_{budget_, MemoryUse::kRead};
+  std::unique_ptr<store::Database> database_ = std::make_unique<store::Database>();
+  shard::GroupReplayer group_replayer_;
+  log::Position end_;
+};
+
+}  // namespace
+
+Result<std::uint64_t> compute_log_digest(const TransferOptions& options, log::Position position,
+                                         std::uint64_t expected_bytes, MemoryBudget* budget,
+                                         const std::stop_token& stop_token) {
+  Result<std::uint64_t> digest = make_error(ErrorCode::kUnavailable, "the log has no member");
+  for (const io::PeerAddress& member : options.members) {
+    digest =
+        LogReplay(options, member, expected_bytes, budget, stop_token).compute_digest(position);
+    if (digest || digest.error().code == ErrorCode::kNoSpace ||
+        digest.error().code == ErrorCode::kCancelled) {
+      break;
+    }
+  }
+  return digest;
+}
+
+}  // namespace keelkv::server
