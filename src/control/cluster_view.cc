@@ -155,7 +155,7 @@ std::optional<LocatedCopy> ClusterView::find_unsaved_replica(ShardId shard_id) c
       if (!get_node(member.node.name).has_damaged_files) {
         stored_end = std::max(stored_end, order.make_key(member.end));
       }
-      if (member.snapshot_lsn != copy->snapshot_lsn) continue;
+      if (member.snapshot_lsn != copy->snapshot_lsn || member.is_snapshot_corrupt) continue;
       stored_end = std::max(stored_end, order.make_key({copy->snapshot_epoch, copy->snapshot_lsn}));
     }
   }

@@ -288,7 +288,7 @@ class Diagnosis {
     for (const auto& [node, copy] : view_.list_copies(shard.id)) {
       if (copy->is_stalled) {
         add_shard_problem(shard.id, fmt::format("the worker on {} does not respond", node),
-                          "look for a long command in SLOWLOG, or restart the node");
+                          "look for a long command in SLOWLOG, or restart the node if that is safe");
       } else if (!copy->problem.empty()) {
         add_shard_problem(shard.id, fmt::format("on {}: {}", node, copy->problem),
                           "see that node's log");
@@ -423,9 +423,22 @@ bool can_spare_log_node(const ClusterView& view, const LogRecord& log, const std
       std::ranges::count_if(list_log_members(view, log.id), is_other_voter), log::kQuorumSize);
 }
 
+// Returns whether a copy could be rebuilt from the members with every write that it has applied.
+// Only a primary shows that they have all commits: their reported ends are up to a second old.
+bool is_stored_intact(const ClusterView& view, ShardId id) {
+  const auto is_intact = [&view](const log::MemberStatus& member) {
+    return member.health == MemberHealth::kVoting && !member.is_snapshot_corrupt &&
+           !view.get_node(member.node.name).has_damaged_files;
+  };
+  return view.find_primary(id) && find_missing_commit(view, id).lsn == 0 &&
+         std::cmp_greater_equal(std::ranges::count_if(list_log_members(view, id), is_intact),
+                                log::kQuorumSize);
+}
+
 bool can_spare_data_node(const ClusterView& view, const ShardRecord& shard,
                          const std::string& node) {
-  return shard.find_copy(node) == nullptr ||
+  if (shard.find_copy(node) == nullptr) return true;
+  return is_stored_intact(view, shard.id) &&
          std::ranges::any_of(view.list_copies(shard.id), [&](const LocatedCopy& copy) {
            return copy.node != node && view.is_available(copy.node) &&
                   copy.status->role != CopyRole::kLoading && !copy.status->is_stalled;
@@ -443,6 +456,7 @@ bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node) {
       return can_spare_log_node(state.view, entry.second, node.name);
     });
   }
+  if (!is_stored_intact(state.view, kSystemShardId)) return false;
   return std::ranges::all_of(state.map.shards, [&](const auto& entry) {
     return can_spare_data_node(state.view, entry.second, node.name);
   });

@@ -30,7 +30,7 @@ struct Problem {
 std::vector<Problem> find_problems(const ClusterState& state);
 
 // Returns whether every shard would keep a serving copy and two current, voting log members without
-// `node`.
+// `node`. A data node is also needed while its memory may have writes that the log nodes have lost.
 bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node);
 
 // Returns whether the log's reachable members can elect no primary, however long they try.

@@ -259,6 +259,15 @@ TEST_F(UnsavedReplica, IsSavedOnlyBySnapshotOnAvailableMember) {
   EXPECT_NE(find_unsaved_node(), "");
 }
 
+TEST_F(UnsavedReplica, IsNotSavedByCorruptSnapshotAtItsPosition) {
+  set_member_ends({2, 50});
+  CopyStatus& copy = get_copy("data-a1");
+  copy.log_members[2].snapshot_lsn = copy.snapshot_lsn = 100;
+  copy.snapshot_epoch = 2;
+  copy.log_members[2].is_snapshot_corrupt = true;
+  EXPECT_NE(find_unsaved_node(), "");
+}
+
 TEST_F(UnsavedReplica, IsNoCopyOfDiscardedBranch) {
   get_copy("data-a1").commit_epoch = 1;
   get_copy("data-a1").commit_lsn = 500;
@@ -308,6 +317,28 @@ TEST(Diagnosis, NodeIsUnsafeToRestartWhileItsShardsNeedIt) {
   for (const char* node : {"log-a1", "data-a1", "data-b1"}) cluster.set_reachable(node, false);
   cluster.run_step();
   EXPECT_THAT(list_unsafe_nodes(), testing::ElementsAre("data-c1", "log-b1", "log-c1"));
+}
+
+TEST(Diagnosis, DataNodeIsUnsafeToRestartWhileLogNodesMayLackItsWrites) {
+  const auto is_safe_after = [](const auto& inject_fault) {
+    ModelCluster cluster(1, 1);
+    inject_fault(cluster.view);
+    return is_safe_to_restart(make_state(cluster), cluster.map.nodes.at("data-b1"));
+  };
+  EXPECT_TRUE(is_safe_after([](ClusterView&) {}));
+  EXPECT_FALSE(is_safe_after([](ClusterView& view) {
+    view.nodes.at("log-a1").is_reachable = false;
+    view.nodes.at("log-b1").has_damaged_files = true;
+  }));
+  for (const ShardId id : {ShardId{0}, kSystemShardId}) {
+    EXPECT_FALSE(is_safe_after([id](ClusterView& view) {
+      view.nodes.at(view.find_primary(id)->node).copies.at(id).role = CopyRole::kReplica;
+    }));
+    EXPECT_FALSE(is_safe_after([id](ClusterView& view) {
+      CopyStatus& primary = view.nodes.at(view.find_primary(id)->node).copies.at(id);
+      for (log::MemberStatus& member : primary.log_members) member.is_snapshot_corrupt = true;
+    }));
+  }
 }
 
 TEST(Diagnosis, LaggingMemberIsAProblemAndNoReserve) {
