@@ -101,12 +101,14 @@ void Controller::run_step(MonotonicTime now) {
                             last_change_time_};
   std::vector<MapChange> changes;
   if (map.get_version() >= kOldestClusterVersion) {
+    announcer_.publish_announcements(map);
     send_commands(input);
     create_logs();
     delete_orphaned_logs();
     changes = activate_created_shards();
   }
   if (changes.empty()) changes = plan_map_changes(map, input);
+  std::ranges::move(plan_announcements(map, dependencies_.view), std::back_inserter(changes));
   std::ranges::move(dependencies_.policy.plan_missing_entries(map), std::back_inserter(changes));
   if (changes.empty()) return;
   for (const MapChange& change : changes) log_planned_change(map, change);
@@ -218,7 +220,10 @@ log::LogClient::StatusCallback Controller::begin_operation(const LogOperation& o
 
 void Controller::send_commands(const PlanningInput& input) {
   std::size_t handover_count = 0;
-  for (const CopyCommand& command : plan_copy_commands(dependencies_.system_log.get_map(), input)) {
+  const ClusterMap& map = dependencies_.system_log.get_map();
+  for (CopyCommand& command : plan_copy_commands(map, input)) {
+    if (auto* start = std::get_if<StartSlotMove>(&command.operation))
+      start->is_target_unlisted = announcer_.is_target_unlisted(map, start->move);
     if (const auto* handover = std::get_if<HandOver>(&command.operation)) {
       if (handover_count == kMaxHandoversPerStep ||
           !handover_backoff_.try_start_handover(command.shard_id, handover->successor_node,

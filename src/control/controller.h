@@ -10,6 +10,7 @@
 #include "control/handover_backoff.h"
 #include "control/messages.h"
 #include "control/planning/map_editor.h"
+#include "control/shard_announcer.h"
 #include "control/shared_state_policy.h"
 #include "control/system_log.h"
 #include "control/system_shard_host.h"
@@ -25,6 +26,7 @@ class Controller {
     const ClusterView& view;
     const config::ControllerSettings& settings;
     const SharedStatePolicy& policy;
+    ShardAnnouncer::MapPublisher publish_map;
   };
 
   explicit Controller(const Dependencies& dependencies);
@@ -63,6 +65,7 @@ class Controller {
   std::set<LogOperation> running_operations_;
   std::set<ShardId> created_logs_;
   HandoverBackoff handover_backoff_;
+  ShardAnnouncer announcer_{dependencies_.publish_map, [&host = dependencies_.host] { return host.get_time(); }};
   MonotonicTime next_step_time_ = MonotonicTime::max();
   // Callbacks that may outlive the controller hold a weak reference.
   std::shared_ptr<Controller*> self_ = std::make_shared<Controller*>(this);

@@ -120,6 +120,8 @@ struct DiscardLogMember {
 
 struct StartSlotMove {
   SlotMove move;
+  // The source copies the keys, but keeps the slots until a repetition has false here.
+  bool is_target_unlisted = false;
 };
 
 // The message is from the other shard of a slot move, which repeats it if needed.

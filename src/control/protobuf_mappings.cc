@@ -49,7 +49,7 @@ KEELKV_MAP_STRUCT(control::RequestResult, RequestResult, epoch, lsn, change_coun
 KEELKV_MAP_STRUCT(control::HandOver, HandOver, epoch, successor_node);
 KEELKV_MAP_STRUCT(control::ReplaceLogMember, ReplaceLogMember, node);
 KEELKV_MAP_STRUCT(control::DiscardLogMember, DiscardLogMember, node);
-KEELKV_MAP_STRUCT(control::StartSlotMove, StartSlotMove, move);
+KEELKV_MAP_STRUCT(control::StartSlotMove, StartSlotMove, move, is_target_unlisted);
 KEELKV_MAP_STRUCT(control::DeliverMoveMessage, DeliverMoveMessage, message);
 KEELKV_MAP_STRUCT(control::TakeSnapshot, TakeSnapshot, is_for_forced_recovery);
 KEELKV_MAP_STRUCT(control::ForceRecover, ForceRecover, required_nodes);

@@ -78,9 +78,12 @@ void SystemShard::handle_log_change() {
   const bool is_leader = log_.get_session().is_leader();
   if (is_leader && !controller_) {
     log_info("this node is now the controller");
+    const auto publish_map = [this](bool waits_for_leases, const RequestCallback& callback) {
+      wait_for_data_nodes({.lsn = log_.get_map_lsn()}, waits_for_leases, callback);
+    };
     controller_.emplace(Controller::Dependencies{host_, dependencies_.log_client, log_,
                                                  dependencies_.view, options_.controller,
-                                                 dependencies_.policy});
+                                                 dependencies_.policy, publish_map});
   } else if (!is_leader && controller_) {
     log_info("this node is no longer the controller");
     controller_->cancel_requests();
@@ -173,7 +176,7 @@ void SystemShard::wait_for_lease_end(const std::shared_ptr<LeaseTimer>& timer,
                      wait_for_remote_clock);
 }
 
-void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_users,
+void SystemShard::wait_for_data_nodes(const RequestResult& result, bool waits_for_leases,
                                       const RequestCallback& callback) {
   const NodeNames nodes = list_data_nodes(log_.get_map());
   if (nodes.empty()) {
@@ -182,7 +185,7 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
   }
   // A node that lacks the change has not renewed its lease since.
   const auto timer = std::make_shared<LeaseTimer>(host_.get_time());
-  if (changes_users) {
+  if (waits_for_leases) {
     confirmer_.confirm_map(kPropagationTimeout,
                            [=, this](bool) { measure_remote_duration(*timer); });
   }
@@ -195,7 +198,7 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
       // Such a majority could go on confirming its outdated map; see MapConfirmer.
       if (!may_confirm_outdated_map(log_.get_map(), *missing_nodes) ||
           reach_injection_point("bug_acknowledge_edit_on_minority")) {
-        if (missing_nodes->empty() || !changes_users ||
+        if (missing_nodes->empty() || !waits_for_leases ||
             reach_injection_point("bug_acknowledge_edit_within_user_lease")) {
           return callback(result);
         }

@@ -64,7 +64,7 @@ class SystemShard {
                           const RequestCallback& callback);
   std::string get_probable_controller();
   void wait_until_published(Lsn lsn, RequestCallback callback);
-  void wait_for_data_nodes(const RequestResult& result, bool changes_users,
+  void wait_for_data_nodes(const RequestResult& result, bool waits_for_leases,
                            const RequestCallback& callback);
   // Also records the first reading of each clock in `timer`.
   Duration measure_remote_duration(LeaseTimer& timer) const;

@@ -56,6 +56,7 @@ MoveSource::~MoveSource() = default;
 
 void MoveSource::start_move(SlotMove move) {
   const SlotState& state = context_.slots.get_state();
+  if (move_ && move_->move_id == move.move_id) move_->is_target_unlisted &= move.is_target_unlisted;
   if (!context_.is_accepting_commands || move_ || move.move_id <= state.finished.attempt.move_id) {
     return;
   }
@@ -226,6 +227,10 @@ std::optional<FreezeRequest> MoveSource::make_freeze_request(MonotonicTime now) 
     return std::nullopt;
   }
   progress_->ready_time = std::min(progress_->ready_time, now);
+  if (move_->is_target_unlisted) {
+    progress_->stall_reason = "the new shard waits until no unreachable data node can omit it";
+    return std::nullopt;
+  }
   tick(now);
   if (reads_.should_delay_move(move_->move_id, now)) return std::nullopt;
   update_flush_counts(progress_->target_flushes);

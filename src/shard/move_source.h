@@ -21,6 +21,7 @@ struct SlotMove {
   MoveId move_id = 0;
   ShardId target_shard = 0;
   std::vector<SlotRange> slots;
+  bool is_target_unlisted = false;  // Some client may not know it, so the slots must not freeze.
 };
 
 class MoveSource {

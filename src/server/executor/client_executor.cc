@@ -48,6 +48,11 @@ std::pair<std::size_t, ShardId> get_listed_shard_count_and_last_id(
   return result;
 }
 
+bool has_unlisted_new_shard(const control::Topology& topology) {
+  return std::ranges::any_of(topology.growing_shards,
+                             [&](ShardId id) { return topology.find_shard(id)->slots.empty(); });
+}
+
 // Returns the last move that changed the slots of the port's shard, or nothing while it is unknown.
 std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port) {
   if (port.get_role() == shard::Role::kLoading) return std::nullopt;
@@ -139,10 +144,14 @@ bool ClientExecutor::require_valid_lease(const CommandSpec& spec, std::optional<
   }
   // The scheduler refreshes no time for a session that only forwards.
   if (gateway_client_ && spec.handler == nullptr) port.refresh_shard_time();
-  const std::optional<MonotonicTime> min_time = await_min_lease_time();
+  shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
+  // The announcement of such a shard does not wait for this node's lease; see ShardAnnouncer.
+  const bool may_omit_shard = lists_shards(spec) && has_unlisted_new_shard(port.get_topology());
+  if (may_omit_shard) time_wait.record_arrival_time(read_clock());
+  const std::optional<MonotonicTime> min_time =
+      may_omit_shard ? time_wait.find_arrival_time() : await_min_lease_time();
   if (!min_time) return false;
   if (port.get_context().users.get_confirmed_time() >= *min_time) return true;
-  shard::TimeWait& time_wait = get_output().get_gate().get_time_wait();
   time_wait.record_arrival_time(read_clock());
   const MonotonicTime deadline =
       *time_wait.find_arrival_time() + SuspensionDetector::kVerificationTimeout;

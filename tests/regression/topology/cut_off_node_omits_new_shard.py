@@ -20,8 +20,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "a cut-off node reports its last topology, however old it is"
-IS_RACE_DEPENDENT = True
 KEY_COUNT = 200
 MAX_FAN_OUT_DURATION_S = 0.25
 
