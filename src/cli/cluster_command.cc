@@ -1,6 +1,7 @@
 #include "cli/cluster/cluster_operations.h"
 #include "cli/connection_options.h"
 #include "cli/subcommands.h"
+#include "config/peer_context.h"
 #include "control/cluster_map.h"
 
 namespace keelkv::cli {
@@ -19,6 +20,7 @@ struct ClusterArguments {
   std::string node_name;
   std::string successor_name;
   std::string configuration_file;
+  std::optional<std::string> peer_configuration_file;  // This replaces `connection`.
 };
 
 using Operation = Status (*)(ClusterOperations& operations, const ClusterArguments& arguments);
@@ -26,14 +28,30 @@ using Operation = Status (*)(ClusterOperations& operations, const ClusterArgumen
 constexpr Duration kWatchInterval = 1s;
 constexpr double kMaxTimeoutSeconds = 1e7;
 
+Result<AdminClient> make_admin_client(const ClusterArguments& arguments) {
+  if (!arguments.peer_configuration_file) {
+    KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
+    return AdminClient(options.seed_endpoints, options.credentials);
+  }
+  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
+                          config::load_configuration(*arguments.peer_configuration_file));
+  KEELKV_ASSIGN_OR_RETURN(io::PeerContext context,
+                          config::make_peer_context(configuration, {.name = "operator"}));
+  std::vector<io::Endpoint> endpoints;
+  for (const config::NodeConfiguration& node : configuration.nodes) {
+    if (node.role == config::NodeRole::kData) endpoints.push_back({node.host, node.peer_port});
+  }
+  return AdminClient(std::move(endpoints), std::move(context));
+}
+
 Status run_operation(const ClusterArguments& arguments, Operation operation) {
-  KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
+  KEELKV_ASSIGN_OR_RETURN(AdminClient client, make_admin_client(arguments));
   std::optional<Duration> timeout;
   if (arguments.timeout_seconds) {
     timeout =
         std::chrono::ceil<Duration>(std::chrono::duration<double>(*arguments.timeout_seconds));
   }
-  ClusterOperations operations({options.seed_endpoints, options.credentials}, timeout);
+  ClusterOperations operations(std::move(client), timeout);
   return operation(operations, arguments);
 }
 
@@ -68,6 +86,21 @@ class ClusterCommandBuilder {
     return command;
   }
 
+  void add_peer_port_option(CLI::App& command) {
+    CLI::Option* const address = command.get_option("--address");
+    command
+        .add_option_function<std::string>(
+            "--config",
+            [arguments = arguments_](const std::string& path) {
+              arguments->peer_configuration_file = path;
+            },
+            "In place of --address, use the peer ports and certificate of this configuration "
+            "file, which also works in an outage")
+        ->type_name("FILE")
+        ->each([address](const std::string&) { address->required(false); })
+        ->excludes(address);
+  }
+
   void add_shard_count_option(CLI::App& command) {
     command.add_option("--shards", arguments_->shard_count, "Number of shards")
         ->required()
@@ -83,6 +116,7 @@ class ClusterCommandBuilder {
                           arguments.as_json,
                           arguments.should_watch ? std::optional(kWatchInterval) : std::nullopt);
                     });
+    add_peer_port_option(status);
     status.add_flag("--json", arguments_->as_json, "Print JSON");
     CLI::Option* watch =
         status.add_flag("--watch", arguments_->should_watch, "Refresh every second");
@@ -91,11 +125,13 @@ class ClusterCommandBuilder {
   }
 
   void add_sizing_commands() {
-    add_shard_count_option(
+    CLI::App& initialize =
         add_command("init", "Create the shards of a new cluster, once its nodes run",
                     [](ClusterOperations& operations, const ClusterArguments& arguments) {
                       return operations.initialize(arguments.shard_count);
-                    }));
+                    });
+    add_shard_count_option(initialize);
+    add_peer_port_option(initialize);
     add_shard_count_option(
         add_command("reshard", "Add or remove shards online; returns when all slots have moved",
                     [](ClusterOperations& operations, const ClusterArguments& arguments) {
@@ -120,6 +156,10 @@ class ClusterCommandBuilder {
                     [](ClusterOperations& operations, const ClusterArguments& arguments) {
                       return operations.remove_node(arguments.node_name);
                     });
+    add_command("confirm-stopped", "State that the replaced data nodes that `status` names have stopped",
+                [](ClusterOperations& operations, const ClusterArguments&) {
+                  return operations.confirm_stopped_nodes();
+                });
     for (CLI::App* command : {&add, &remove}) {
       command->add_option("--name", arguments_->node_name, "Name of the node")->required();
     }
@@ -150,6 +190,7 @@ class ClusterCommandBuilder {
         [](ClusterOperations& operations, const ClusterArguments& arguments) {
           return operations.force_recover(arguments.shard_id, arguments.accepts_data_loss);
         });
+    add_peer_port_option(recover);
     recover.add_flag("--accept-data-loss", arguments_->accepts_data_loss,
                      "Proceed; without it the command only states what may be lost");
     for (CLI::App* command : {&snapshot, &recover}) {

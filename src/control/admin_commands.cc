@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/random.h"
 #include "control/control_node.h"
+#include "control/data_node_sets.h"
 #include "control/planning/planner.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
@@ -39,9 +40,9 @@ Result<const ShardRecord*> find_shard(const ClusterMap& map, std::string_view te
   return &shard->second;
 }
 
-Status submit_request(ControlNode& node, const MapRequest& request, const AdminCall& call) {
-  node.submit_request({call.requester, request}, [call](const Result<RequestResult>& result) {
-    result ? call.reply(kEmptyReply) : call.reply(std::unexpected(result.error()));
+Status submit_request(ControlNode& node, const MapRequest& request, const AdminCall& call, const std::string& json = kEmptyReply) {
+  node.submit_request({call.requester, request}, [call, json](const Result<RequestResult>& result) {
+    result ? call.reply(json) : call.reply(std::unexpected(result.error()));
   });
   return {};
 }
@@ -102,6 +103,16 @@ Status add_node(ControlNode& node, const AdminCall& call) {
                       call.arguments[0].substr(0, kMaxQuotedLength));
   }
   return submit_request(node, AddNode{make_node_record(*added)}, call);
+}
+
+Status confirm_stopped_nodes(ControlNode& node, const AdminCall& call) {
+  const std::set<std::string> nodes = list_unconfirmed_removals(node.get_map());
+  const std::string json = nlohmann::json{{"nodes", nodes}}.dump();
+  if (nodes.empty()) {
+    call.reply(json);
+    return {};
+  }
+  return submit_request(node, ConfirmRemovals{}, call, json);
 }
 
 Status remove_node(ControlNode& node, const AdminCall& call) {
@@ -284,6 +295,7 @@ constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|finalize-upgrade", finalize_upgrade},
     {"keelkv|add-node", add_node},
     {"keelkv|remove-node", remove_node},
+    {"keelkv|confirm-stopped", confirm_stopped_nodes},
     {"keelkv|failover-shard", run_with_current_view<fail_over_shard>},
     {"keelkv|failover-node", run_with_current_view<fail_over_node>},
     {"keelkv|snapshot", run_with_current_view<take_snapshot>},

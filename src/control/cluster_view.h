@@ -42,7 +42,7 @@ struct NodeView {
   ClusterVersion stored_version = ClusterVersion::k1;
   std::set<std::string> outdated_peers;
   bool has_damaged_files = false;
-  bool has_cluster_id = false;
+  std::string cluster_id;
   std::vector<log::ArchiveHold> archive_holds;
   std::map<ShardId, Lsn> unarchived_lsns;
   std::map<ShardId, Lsn> required_snapshot_lsns;

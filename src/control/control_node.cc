@@ -183,6 +183,10 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
 
 Status ControlNode::listen(const io::PeerContext& context, const io::Endpoint& endpoint) {
   KEELKV_RETURN_IF_ERROR(service_.listen(loop_, context, endpoint));
+  service_.get_listener().add_service(
+      kAdminServiceName, [this](const io::PeerHello&, std::unique_ptr<io::PeerChannel> channel) {
+        admin_service_.accept_channel(std::move(channel));
+      });
   for (auto& [name, service] : host_.make_peer_services()) {
     service_.get_listener().add_service(name, std::move(service));
   }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "control/admin_service.h"
 #include "control/control_plane.h"
 #include "control/control_service.h"
 #include "control/copy_fit_monitor.h"
@@ -143,6 +144,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   std::deque<HeldBroadcast> held_broadcasts_;
   std::size_t held_broadcast_bytes_ = 0;
   ReplicaWaiter replica_waiter_{loop_, view_, std::bind_front(&ControlNode::refresh_node, this)};
+  AdminService admin_service_{*this};
   ControlService service_;
   const std::shared_ptr<io::PeerVersions> peer_versions_;
   PeerConnections peers_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "io/endpoint.h"
 
 namespace keelkv::control {
 namespace {
@@ -48,20 +49,23 @@ bool is_majority(const DataNodeSet& nodes, const NodeNames& names) {
   return 2 * count > nodes.size() && sites.size() >= log::kQuorumSize;
 }
 
-// Once the operator has removed all outdated nodes, none of them is in use.
+// Returns the nodes of an earlier set that have been removed. A node with another address is
+// another process, which does not answer for the earlier one.
+NodeNames list_removed_nodes(const ClusterMap& map, const DataNodeSet& nodes) {
+  NodeNames names;
+  for (const auto& [name, location] : nodes) {
+    const NodeRecord* const node = map.find_node(name);
+    if (node == nullptr || node->host != location.host || node->peer_port != location.peer_port)
+      names.insert(name);
+  }
+  return names;
+}
+
+// A removed node may still run, and counts as outdated until the operator has said otherwise.
 bool has_outdated_majority(const ClusterMap& map, const DataNodeSet& nodes,
                            NodeNames outdated_nodes) {
-  bool has_outdated_member = false;
-  for (const auto& [name, location] : nodes) {
-    // A node with another address is another process, which does not answer for the earlier one.
-    const NodeRecord* const node = map.find_node(name);
-    if (node == nullptr || node->host != location.host || node->peer_port != location.peer_port) {
-      outdated_nodes.insert(name);
-    } else {
-      has_outdated_member |= outdated_nodes.contains(name);
-    }
-  }
-  return has_outdated_member && is_majority(nodes, outdated_nodes);
+  outdated_nodes.merge(list_removed_nodes(map, nodes));
+  return is_majority(nodes, outdated_nodes);
 }
 
 }  // namespace
@@ -87,6 +91,25 @@ void keep_data_node_set(MapEditor& editor) {
   std::vector<DataNodeSet> sets = read_earlier_sets(editor.get_map());
   sets.push_back(make_current_set(editor.get_map()));
   write_earlier_sets(editor, sets);
+}
+
+std::set<std::string> list_unconfirmed_removals(const ClusterMap& map) {
+  std::set<std::string> descriptions;
+  for (const DataNodeSet& nodes : read_earlier_sets(map)) {
+    if (!has_outdated_majority(map, nodes, {})) continue;
+    for (const std::string& name : list_removed_nodes(map, nodes)) {
+      descriptions.insert(fmt::format("{} at {}", name, io::format_endpoint({nodes.at(name).host, nodes.at(name).peer_port})));
+    }
+  }
+  return descriptions;
+}
+
+void confirm_removals(MapEditor& editor) {
+  std::vector<DataNodeSet> sets = read_earlier_sets(editor.get_map());
+  const auto is_stopped = [&editor](const DataNodeSet& nodes) {
+    return has_outdated_majority(editor.get_map(), nodes, {});
+  };
+  if (std::erase_if(sets, is_stopped) > 0) write_earlier_sets(editor, sets);
 }
 
 void plan_data_node_set_cleanup(MapEditor& editor, const ClusterView& view) {

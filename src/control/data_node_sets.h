@@ -26,4 +26,10 @@ void keep_data_node_set(MapEditor& editor);
 // Erases the earlier sets in which the nodes that may lack the current map are no majority.
 void plan_data_node_set_cleanup(MapEditor& editor, const ClusterView& view);
 
+// Returns "NAME at HOST:PORT" for the removed or replaced nodes that, if they still run, are a
+// majority that confirms its outdated map.
+std::set<std::string> list_unconfirmed_removals(const ClusterMap& map);
+// Takes the operator's word that those nodes have stopped.
+void confirm_removals(MapEditor& editor);
+
 }  // namespace keelkv::control

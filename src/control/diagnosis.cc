@@ -8,6 +8,7 @@
 
 #include "config/quantity.h"
 #include "control/archive_holds.h"
+#include "control/data_node_sets.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
@@ -81,6 +82,7 @@ class Diagnosis {
       check_log(kSystemShardId);
       check_slot_owners();
       check_archive_holds();
+      check_removed_nodes();
       for (const std::string& node : list_nodes_blocking_moves(state_.map, view_)) {
         add_node_problem(node, "resharding waits for memory",
                          "add a data node to its site, or run `keelkv cluster rebalance`");
@@ -151,6 +153,15 @@ class Diagnosis {
       add_shard_problem(id, "its slots differ from those in the cluster map",
                         "the controller corrects that once every shard has a primary and the data "
                         "nodes are upgraded");
+    }
+  }
+
+  void check_removed_nodes() {
+    for (const std::string& node : list_unconfirmed_removals(state_.map)) {
+      add_node_problem(node,
+                       "replaced while most data nodes were unreachable, and may still accept old "
+                       "users, so changes of users and settings get UNCERTAIN, and new shards wait",
+                       "stop the former processes, and run `keelkv cluster confirm-stopped`");
     }
   }
 

@@ -14,11 +14,22 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kDataNodeTimeout = 1s;
 constexpr std::size_t kMaxTargetCount = 64;
 
+// Returns whether the log nodes of two sites have last reported another cluster than `map`'s.
+bool is_cluster_replaced(const ClusterMap& map, const ClusterView& view) {
+  std::set<std::string_view> sites;
+  for (const auto& [name, node] : map.nodes) {
+    const std::string& cluster_id = view.get_node(name).cluster_id;
+    if (!cluster_id.empty() && cluster_id != map.cluster.id) sites.insert(node.site);
+  }
+  return sites.size() >= log::kQuorumSize;
+}
+
 }  // namespace
 
-MapConfirmer::MapConfirmer(SystemLog& system_log, SystemShardHost& host, Duration round_interval)
+MapConfirmer::MapConfirmer(SystemLog& system_log, SystemShardHost& host, const ClusterView& view, Duration round_interval)
     : system_log_(system_log),
       host_(host),
+      view_(view),
       round_interval_(round_interval),
       waiter_([&host] { host.request_poll(); }) {}
 
@@ -124,7 +135,10 @@ void MapConfirmer::handle_log_end(const log::LogEnd& log_end) {
       system_log_.get_session().get_status().members.empty()) {
     return finish_query(log::Position());
   }
-  system_log_.get_map().is_initialized() ? query_data_nodes() : finish_query(std::nullopt);
+  // Data nodes that are left over from an earlier cluster would confirm each other's users.
+  const ClusterMap& map = system_log_.get_map();
+  map.is_initialized() && !is_cluster_replaced(map, view_) ? query_data_nodes()
+                                                           : finish_query(std::nullopt);
 }
 
 void MapConfirmer::query_data_nodes() {
@@ -148,7 +162,7 @@ void MapConfirmer::query_data_nodes() {
       if (!query->is_finished) return;
       finish_query(has_majority ? std::optional(query->highest_position) : std::nullopt);
     };
-    host_.send_request(node, MapPositionQuery{}, kDataNodeTimeout, record_answer);
+    host_.send_request(node, MapPositionQuery{system_log_.get_map().cluster.id}, kDataNodeTimeout, record_answer);
   }
 }
 

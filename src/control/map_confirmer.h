@@ -19,7 +19,7 @@ namespace keelkv::control {
 class MapConfirmer {
  public:
   // Without a request, a round starts every `round_interval`.
-  MapConfirmer(SystemLog& system_log, SystemShardHost& host, Duration round_interval);
+  MapConfirmer(SystemLog& system_log, SystemShardHost& host, const ClusterView& view, Duration round_interval);
 
   // Calls `callback` with true once a round that starts after this call has succeeded. It gets
   // false after `timeout`, or at the next failure if rounds have already failed for that long.
@@ -59,6 +59,7 @@ class MapConfirmer {
 
   SystemLog& system_log_;
   SystemShardHost& host_;
+  const ClusterView& view_;
   const Duration round_interval_;
   ConditionWaiter waiter_;
   Round last_round_;

@@ -16,6 +16,7 @@
 namespace keelkv::control {
 
 inline constexpr const char* kControlServiceName = "control";
+inline constexpr const char* kAdminServiceName = "admin";
 
 // Requests to change the cluster map, which only the controller executes.
 struct InitializeCluster {
@@ -50,6 +51,10 @@ struct AbandonShard {
   ShardId id = 0;
 };
 
+// The operator has stopped the nodes of list_unconfirmed_removals(). A controller of release 0.4
+// cannot decode it, and leaves no such nodes.
+struct ConfirmRemovals {};
+
 enum class SharedEditKind : std::uint8_t { kSetUser, kDeleteUsers, kSetParameters };
 
 // Represents a change of users or settings, whose arguments only the SharedStatePolicy interprets.
@@ -60,11 +65,11 @@ struct EditSharedState {
 
 using MapRequest =
     std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount, SetPreferredNodes,
-                 StartRebalancing, EditSharedState, FinalizeUpgrade, AbandonShard>;
+                 StartRebalancing, EditSharedState, FinalizeUpgrade, AbandonShard, ConfirmRemovals>;
 
 // Represents the client on whose behalf a node makes a request.
 struct Requester {
-  std::string user_name;
+  std::string user_name;  // It is empty for an operator on the peer port, who may do everything.
   std::uint64_t user_id = 0;
   std::string command;  // Its name in the command table, such as "acl|setuser".
 };
@@ -81,7 +86,9 @@ struct PublishMap {
 };
 
 // Asks how far the receiver has applied the system log.
-struct MapPositionQuery {};
+struct MapPositionQuery {
+  std::string cluster_id;  // A node of another cluster has no answer. Release 0.4 sends none.
+};
 
 // Asks for DataNodeHost::count_informed_fan_outs(), which the answer has as `change_count`.
 struct FanOutQuery {
@@ -222,5 +229,18 @@ struct Reply {
 };
 
 using ServerMessage = std::variant<NodeStatus, Reply>;
+
+// `keelkv cluster` sends this to the AdminService, in place of `KEELKV subcommand arguments...`.
+struct AdminRequest {
+  static constexpr bool kHasSchema = true;
+  std::string subcommand;
+  std::vector<std::string> arguments;
+};
+
+struct AdminReply {
+  static constexpr bool kHasSchema = true;
+  std::optional<Error> error = {};
+  std::string json = {};
+};
 
 }  // namespace keelkv::control

@@ -269,7 +269,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.required_snapshot_lsns = std::move(status->required_snapshot_lsns);
   view.version = std::move(status->release);
   view.supported_version = status->supported_version;
-  view.has_cluster_id = !status->cluster_id.empty();
+  view.cluster_id = std::move(status->cluster_id);
   view.stored_version = status->stored_version;
   view.outdated_peers = std::move(status->outdated_peers);
   exchange_.handle_complete_status(node, MonotonicClock::now());

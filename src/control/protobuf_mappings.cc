@@ -33,14 +33,15 @@ KEELKV_MAP_STRUCT(control::SetPreferredNodes, SetPreferredNodes, node_by_shard);
 KEELKV_MAP_STRUCT(control::StartRebalancing, StartRebalancing);
 KEELKV_MAP_STRUCT(control::FinalizeUpgrade, FinalizeUpgrade);
 KEELKV_MAP_STRUCT(control::AbandonShard, AbandonShard, id);
+KEELKV_MAP_STRUCT(control::ConfirmRemovals, ConfirmRemovals);
 KEELKV_MAP_STRUCT(control::EditSharedState, EditSharedState, kind, arguments);
 KEELKV_MAP_VARIANT(control::MapRequest, MapRequest, initialize_cluster, add_node, remove_node,
                    set_shard_count, set_preferred_nodes, start_rebalancing, edit_shared_state,
-                   finalize_upgrade, abandon_shard);
+                   finalize_upgrade, abandon_shard, confirm_removals);
 KEELKV_MAP_STRUCT(control::Requester, Requester, user_name, user_id, command);
 KEELKV_MAP_STRUCT(control::ControllerRequest, ControllerRequest, requester, change);
 KEELKV_MAP_STRUCT(control::PublishMap, PublishMap, min_lsn);
-KEELKV_MAP_STRUCT(control::MapPositionQuery, MapPositionQuery);
+KEELKV_MAP_STRUCT(control::MapPositionQuery, MapPositionQuery, cluster_id);
 KEELKV_MAP_STRUCT(control::FanOutQuery, FanOutQuery, client_host, command, move_id,
                   connection_age_ms);
 KEELKV_MAP_VARIANT(control::PeerRequest, PeerRequest, publish_map, map_position_query,
@@ -77,6 +78,8 @@ KEELKV_MAP_STRUCT(control::NodeStatus, NodeStatus, version, memory_capacity_byte
                   is_shutting_down, changed_copies, removed_copies, certificate_expiry_time,
                   path_delays, is_complete, lagging_logs, supported_version, has_paused);
 KEELKV_MAP_STRUCT(control::Reply, Reply, request_id, error, result);
+KEELKV_MAP_STRUCT(control::AdminRequest, AdminRequest, subcommand, arguments);
+KEELKV_MAP_STRUCT(control::AdminReply, AdminReply, error, json);
 
 template struct ProtobufCodec<control::MapRecord>;
 template struct ProtobufCodec<control::CopyCommand>;
@@ -86,5 +89,7 @@ template struct ProtobufCodec<control::StatusSubscription>;
 template struct ProtobufCodec<control::FailureReport>;
 template struct ProtobufCodec<control::NodeStatus>;
 template struct ProtobufCodec<control::Reply>;
+template struct ProtobufCodec<control::AdminRequest>;
+template struct ProtobufCodec<control::AdminReply>;
 
 }  // namespace keelkv

@@ -23,7 +23,7 @@ SystemShard::SystemShard(Options options, const Dependencies& dependencies)
       waiter_([this] { host_.request_poll(); }),
       log_(dependencies.log_client, dependencies.snapshots, options_.log,
            [this] { handle_log_change(); }),
-      confirmer_(log_, host_, options_.confirmation_interval) {}
+      confirmer_(log_, host_, dependencies.view, options_.confirmation_interval) {}
 
 void SystemShard::submit_request(const ControllerRequest& request,
                                  const RequestCallback& callback) {
@@ -44,7 +44,12 @@ void SystemShard::handle_request(PeerRequest request, RequestCallback callback) 
   const auto publish = [&](const PublishMap& body) {
     wait_until_published(body.min_lsn, std::move(callback));
   };
-  const auto report_position = [&](const MapPositionQuery&) {
+  const auto report_position = [&](const MapPositionQuery& query) {
+    if (!query.cluster_id.empty() && log_.get_map().is_initialized() &&
+        query.cluster_id != log_.get_map().cluster.id) {
+      return callback(make_error(ErrorCode::kUnavailable, "node {} belongs to another cluster",
+                                 options_.node_name));
+    }
     if (const std::optional<log::Position> position = confirmer_.find_reportable_position()) {
       return callback(RequestResult{.epoch = position->epoch, .lsn = position->lsn});
     }
@@ -204,11 +209,14 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool waits_fo
         }
         return wait_for_lease_end(timer, result, callback);
       }
+      std::set<std::string> named_nodes = list_unconfirmed_removals(log_.get_map());
+      named_nodes.insert(missing_nodes->begin(), missing_nodes->end());
       callback(
           make_error(ErrorCode::kTimeout,
                      "the change is committed, but most data nodes have not applied it: {}. Nodes "
-                     "that were replaced meanwhile count too; start or remove the named ones",
-                     fmt::join(*missing_nodes, ", ")));
+                     "that were replaced meanwhile count too; start or remove the named ones, "
+                     "and see `keelkv cluster status`",
+                     fmt::join(named_nodes, ", ")));
     };
     host_.send_request(node, PublishMap{result.lsn}, kPropagationTimeout, record_answer);
   }

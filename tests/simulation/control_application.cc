@@ -199,7 +199,7 @@ class SimulatedClient {
     if (decision == Decision::kRefuse) {
       reach_injection_point("simulation_unconfirmed_request_refused");
     } else if (spec.has_flag(commands::kNoAuth)) {
-      authenticate(/*may_be_unconfirmed=*/request_[0] == "KEELKV");
+      authenticate();
     } else if (user == nullptr || user->check_request(spec, arguments)) {
       reach_injection_point("simulation_request_denied");
     } else if (spec.name == "get") {
@@ -230,12 +230,12 @@ class SimulatedClient {
     });
   }
 
-  void authenticate(bool may_be_unconfirmed) {
+  void authenticate() {
     const std::string& name = request_.rbegin()[1];
     const std::string& password = request_.back();
     const bool is_accepted = authorization_.authenticate(name, password, get_time());
     const ModelState* const state = find_state_with_password(
-        may_be_unconfirmed ? Lsn() : start_lsn_, name, password, is_accepted);
+        start_lsn_, name, password, is_accepted);
     if (state == nullptr) return report("was answered from outdated users");
     if (!is_accepted) return;
     password_ = password;

@@ -35,7 +35,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "bug_resend_uncertain_request", "bug_acknowledge_edit_on_minority",
                     "bug_read_log_end_from_one_member", "bug_confirm_before_applying",
                     "bug_count_restarted_data_node", "bug_skip_user_lease", "bug_ignore_user_id",
-                    "bug_keep_unconfirmed_credential", "bug_acknowledge_edit_within_user_lease"),
+                    "bug_authenticate_unconfirmed_user", "bug_acknowledge_edit_within_user_lease"),
     [](const auto& test) { return test.param; });
 
 }  // namespace

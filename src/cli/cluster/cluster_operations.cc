@@ -441,9 +441,7 @@ Result<Json> ClusterOperations::fetch_status_with_newest_map() {
       node->at("name") == cluster.at("reported_by")) {
     return status;
   }
-  KEELKV_ASSIGN_OR_RETURN(const io::Endpoint endpoint,
-                          io::parse_endpoint(node->at("address").get<std::string>()));
-  client_.prefer_endpoint(endpoint);
+  KEELKV_RETURN_IF_ERROR(client_.prefer_node(*node));
   return client_.fetch_status();
 }
 
@@ -535,6 +533,14 @@ Status ClusterOperations::remove_node(const std::string& name) {
     return fmt::format("{} still holds {} shards", name, node->at("shard_count").dump());
   }));
   print_text(fmt::format("Node {} has left the cluster, and can be stopped.\n", name));
+  return {};
+}
+
+Status ClusterOperations::confirm_stopped_nodes() {
+  KEELKV_ASSIGN_OR_RETURN(const Json reply, start_change({"CONFIRM-STOPPED"}));
+  const auto nodes = reply.at("nodes").get<std::vector<std::string>>();
+  print_text(nodes.empty() ? "No removed node needs a confirmation.\n"
+                           : fmt::format("These nodes count as stopped: {}.\n", fmt::join(nodes, ", ")));
   return {};
 }
 

@@ -33,6 +33,7 @@ class ClusterOperations {
   Status fail_over_node(const std::string& name);
   Status add_node(const std::filesystem::path& configuration_file, const std::string& name);
   Status remove_node(const std::string& name);
+  Status confirm_stopped_nodes();
   Status reshard(std::uint32_t shard_count);
   Status rebalance();
   Status finalize_upgrade();

@@ -7,6 +7,7 @@
 #include <future>
 #include <set>
 
+#include "config/peer_context.h"
 #include "cli/cluster/status_table.h"
 #include "cli/local/delay_relay.h"
 #include "cli/local/local_status.h"
@@ -213,9 +214,16 @@ Result<Json> LocalCluster::collect_status() const {
     const ProcessStatus& status =
         processes.emplace_back(node, process.find_pid(), process.is_paused());
     if (node.role != NodeRole::kData || !status.pid || status.is_paused) continue;
-    queries.push_back(std::async(std::launch::async, execute_on_node,
-                                 io::Endpoint{node.host, node.client_port}, credentials,
-                                 std::vector<std::string>{"STATUS"}, kStatusTimeout));
+    queries.push_back(std::async(std::launch::async, [&]() -> Result<Json> {
+      // A node that cannot confirm its users accepts no password. Release 0.4 has only that way.
+      if (!credentials.password.empty()) {
+        KEELKV_ASSIGN_OR_RETURN(const io::PeerContext context,
+            config::make_peer_context(directory_.get_configuration(), {.name = "operator"}));
+        Result<Json> report = execute_on_node({node.host, node.peer_port}, context, {"STATUS"}, kStatusTimeout);
+        if (report || report.error().code == ErrorCode::kTimeout) return report;
+      }
+      return execute_on_node({node.host, node.client_port}, credentials, {"STATUS"}, kStatusTimeout);
+    }));
   }
   std::vector<Json> reports;
   for (std::future<Result<Json>>& query : queries) {

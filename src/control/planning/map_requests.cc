@@ -169,6 +169,11 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const AbandonSh
   return abandon_shard(editor, view, request.id);
 }
 
+Status apply_request(MapEditor& editor, const ClusterView&, const ConfirmRemovals&) {
+  confirm_removals(editor);
+  return {};
+}
+
 // All of `entries` belong to one table.
 Status write_shared_entries(MapEditor& editor, const std::vector<SharedEntry>& entries) {
   if (entries.empty()) return {};

@@ -48,7 +48,7 @@ ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView&
     if (record.role != config::NodeRole::kLog) continue;
     const NodeView& node = view.get_node(name);
     if (node.stored_version >= version) return version;
-    have_cluster_id &= node.has_cluster_id;
+    have_cluster_id &= !node.cluster_id.empty();
   }
   return have_cluster_id ? version : map.get_version();
 }

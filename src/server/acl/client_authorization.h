@@ -14,7 +14,8 @@ namespace keelkv::server {
 // The command waits until this node has every change of users, settings and placement that was
 // acknowledged before it arrived.
 inline constexpr std::uint32_t kNeedsConfirmation = 1U << 29;
-// If that fails, the command runs with the last known users, because it repairs such a failure.
+// If that fails, the command still runs for a default user that needs no password, because it
+// repairs such a failure. Other operators use the peer port; see AdminService.
 inline constexpr std::uint32_t kAllowUnconfirmed = 1U << 30;
 
 // Returns whether the reply tells a client which shards exist. Such a command needs the lease, so
@@ -59,19 +60,16 @@ class ClientAuthorization {
   void record_confirmation(bool is_confirmed, MonotonicTime now);
 
  private:
-  // A password that was checked against users that may have been outdated at `time`.
-  struct UnconfirmedCredential {
-    std::string password_hash;
-    MonotonicTime time;
-  };
-
+  // Returns whether `name` is the default user, and the last known users admit everyone as that.
+  bool is_public_user(std::string_view name) const;
   void set_user(const User* user);
 
   const UserDirectory& directory_;
   const User* user_ = nullptr;
   std::string user_name_{kDefaultUserName};
   std::uint64_t user_id_ = 0;
-  std::optional<UnconfirmedCredential> unconfirmed_credential_;
+  // The client was admitted without a password, by users that may have been outdated at this time.
+  std::optional<MonotonicTime> unconfirmed_admission_time_;
   Duration confirmation_timeout_{};
   // The waiting request needs the outcome of its own confirmation, and not only a lease.
   bool needs_outcome_ = false;

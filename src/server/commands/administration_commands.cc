@@ -85,6 +85,7 @@ constexpr std::array kCommands{
     make_keelkv_row("keelkv|finalize-upgrade", 2, {}),
     make_keelkv_row("keelkv|add-node", 4, "name configuration-text"),
     make_keelkv_row("keelkv|remove-node", 3, "name"),
+    make_keelkv_row("keelkv|confirm-stopped", 2, {}),
     make_keelkv_row("keelkv|failover-shard", -3, "shard [successor-node]"),
     make_keelkv_row("keelkv|failover-node", 3, "name"),
     make_keelkv_row("keelkv|snapshot", 3, "shard"),

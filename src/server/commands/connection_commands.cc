@@ -32,7 +32,7 @@ void execute_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
   reply.write_ok();
 }
 
-// Unlike AUTH, it accepts the last known users on a node that cannot confirm them.
+// Unlike AUTH, it admits a default user without a password on a node that cannot confirm its users.
 void execute_keelkv_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
   execute_auth(session, arguments.subspan(1), reply);
 }

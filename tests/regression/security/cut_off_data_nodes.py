@@ -73,7 +73,7 @@ def run_with_added_node(*added_names):
 
         def start_node(name):
             prefix = inner_prefix if name in INNER_NODE_NAMES else []
-            start_process(
+            return start_process(
                 *prefix,
                 EXECUTABLE,
                 name.split("-")[0] + "-node",
@@ -115,8 +115,8 @@ def run_with_added_node(*added_names):
             f"{OUTER_HOST}:{get_client_port('data-c1')}",
         )
         write_configuration(configuration_path, NODE_NAMES)
-        for name in NODE_NAMES:
-            start_node(name)
+        process_by_name = {name: start_node(name) for name in NODE_NAMES}
+        former_processes = [process_by_name[name] for name in INNER_NODE_NAMES]
         wait_until_nodes_are_reachable(address)
         run_keelkv("cluster", "init", "--address", address, "--shards", 1)
         wait_until(
@@ -154,7 +154,17 @@ def run_with_added_node(*added_names):
             print(f"add-node exited with {result.returncode}: {result.stdout}{result.stderr}")
             time.sleep(5)
         if isinstance(reply := administrator.call("ACL", "DELUSER", "game"), ErrorReply):
-            return True, f"ACL DELUSER was not acknowledged: {reply}"
+            if "data-b1" in INNER_NODE_NAMES:
+                return True, f"ACL DELUSER was not acknowledged: {reply}"
+            for process in former_processes:
+                process.kill()
+            status = run_keelkv("cluster", "status", "--address", address).stdout
+            run_keelkv("cluster", "confirm-stopped", "--address", address)
+            reply = administrator.call("ACL", "SETUSER", "other")
+            return (
+                "confirm-stopped" in status and reply == "OK",
+                f"expected advice to confirm, and then OK; got {reply!r} after {status!r}",
+            )
         time.sleep(12)
         connection = Connection(f"{INNER_CLIENT_HOST}:{get_client_port('data-b1')}", 20)
         replies = [

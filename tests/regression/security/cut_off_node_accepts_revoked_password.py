@@ -11,8 +11,6 @@ import time
 from regression.support.cluster_helpers import SmallCluster, call_checked, get_site_address
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "cut off node accepts revoked password"
-
 
 def main():
     with SmallCluster(1, "log.lease_duration=1s") as cluster:

@@ -9,9 +9,6 @@
 from regression.security.cut_off_data_nodes import run_with_added_node
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "removed nodes keep deleted user"
-IS_RACE_DEPENDENT = True  # A slow node can make the deletion uncertain.
-
 
 def main():
     return run_with_added_node("data-a1", "data-b1")

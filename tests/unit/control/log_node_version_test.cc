@@ -13,12 +13,12 @@ TEST(LogNodeVersionTest, TrailsRequirementUntilAllHaveClusterId) {
   map.apply_change(make_version_entry(kVersionKey, ClusterVersion::k2));
   map.apply_change(make_version_entry(kRequiredVersionKey, ClusterVersion::k3));
   ClusterView view;
-  view.nodes["log-a1"].has_cluster_id = true;
+  view.nodes["log-a1"].cluster_id = "id";
   EXPECT_EQ(choose_log_node_version(map, view), ClusterVersion::k2);
-  view.nodes["log-b1"].has_cluster_id = true;
+  view.nodes["log-b1"].cluster_id = "id";
   EXPECT_EQ(choose_log_node_version(map, view), ClusterVersion::k3);
 
-  view.nodes["log-b1"].has_cluster_id = false;
+  view.nodes["log-b1"].cluster_id.clear();
   view.nodes["log-a1"].stored_version = ClusterVersion::k3;
   EXPECT_EQ(choose_log_node_version(map, view), ClusterVersion::k3);
 }

@@ -264,6 +264,25 @@ TEST(Planner, NodesThatMissedAChangeOfTheDataNodesRemainAMajority) {
   EXPECT_FALSE(may_confirm_outdated_map(cluster.map, {"data-b1"}));
 }
 
+TEST(Planner, RemovedMajorityCountsAsRunningUntilTheOperatorConfirmsItsStop) {
+  ModelCluster cluster(1, 1);
+  for (const char* node : {"data-a1", "data-b1"}) cluster.set_reachable(node, false);
+  for (const char* node : {"data-a2", "data-b2"}) {
+    cluster.set_reachable(node, true);
+    ASSERT_TRUE(cluster.submit_request(AddNode{ModelCluster::make_node(node)}));
+  }
+  // A confirmation before the removal says nothing about these nodes.
+  ASSERT_TRUE(cluster.submit_request(ConfirmRemovals{}));
+  for (const char* node : {"data-a1", "data-b1"})
+    ASSERT_TRUE(cluster.submit_request(RemoveNode{node}));
+  cluster.run_until_idle();
+  EXPECT_TRUE(may_confirm_outdated_map(cluster.map, {}));
+  EXPECT_EQ(list_unconfirmed_removals(cluster.map).size(), 2U);
+
+  ASSERT_TRUE(cluster.submit_request(ConfirmRemovals{}));
+  EXPECT_FALSE(may_confirm_outdated_map(cluster.map, {}));
+}
+
 TEST(Planner, ShortOutageMovesNothing) {
   ModelCluster cluster(12, 2);
   const ClusterMap before = cluster.map;
