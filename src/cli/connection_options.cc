@@ -18,16 +18,19 @@ CLI::App& CredentialOptions::add_to(CLI::App& command, bool is_for_source) {
       add_prefix("--tls"), [this] { uses_tls_ = true; },
       "Connect with TLS; the next options imply it");
   // An empty value, as from an unset shell variable, selects TLS too.
-  const auto add_tls_file = [&](const char* names, std::string& path, const char* description) {
-    return group.add_option(add_prefix(names), path, description)->each([this](const std::string&) {
-      uses_tls_ = true;
-    });
+  const auto add_tls_file = [&](const char* names, const char* variable, std::string& path,
+                                const char* description) {
+    return group.add_option(add_prefix(names), path, description)
+        ->envname(fmt::format("KEELKV_{}{}", is_for_source ? "SOURCE_" : "", variable))
+        ->each([this](const std::string&) { uses_tls_ = true; });
   };
-  add_tls_file("--tls-ca-file,--tls-ca", tls_.ca_file, "Certificate authority");
-  CLI::Option* certificate = add_tls_file("--tls-certificate-file,--tls-certificate",
-                                          tls_.certificate_file, "Client certificate");
-  certificate->needs(add_tls_file("--tls-key-file,--tls-key", tls_.key_file, "Its private key")
-                         ->needs(certificate));
+  add_tls_file("--tls-ca-file,--tls-ca", "TLS_CA_FILE", tls_.ca_file, "Certificate authority");
+  CLI::Option* certificate =
+      add_tls_file("--tls-certificate-file,--tls-certificate", "TLS_CERTIFICATE_FILE",
+                   tls_.certificate_file, "Client certificate");
+  certificate->needs(
+      add_tls_file("--tls-key-file,--tls-key", "TLS_KEY_FILE", tls_.key_file, "Its private key")
+          ->needs(certificate));
   return group;
 }
 

@@ -2,6 +2,7 @@
 #include <csignal>
 #include <memory>
 
+#include "base/logging.h"
 #include "cli/node_environment.h"
 #include "cli/subcommands.h"
 #include "config/configuration.h"
@@ -27,6 +28,10 @@ Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode
   KEELKV_ASSIGN_OR_RETURN(config::NodeConfiguration node,
                           config::find_node(configuration, arguments.node_name, role));
   set_log_level(configuration.cluster.log_level);
+  if (node.machine.empty() && configuration.log.read_mode == ReadMode::kConfirmed) {
+    log_warning("{}: node {} has no `machine`, so reads can take a round trip between sites; set it "
+                "on every node", arguments.configuration_path, node.name);
+  }
   KEELKV_RETURN_IF_ERROR(prepare_node_environment(configuration, node));
   return run_node(configuration, node);
 }

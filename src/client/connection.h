@@ -47,6 +47,7 @@ class Connection final : private io::StreamHandler {
   void fail_requests(const Error& error);
 
   io::Endpoint endpoint_;
+  const bool uses_tls_;
   Channel channel_;
   Result<resp::Reply> handshake_reply_;
   std::deque<Result<resp::Reply>*> destinations_;

@@ -154,6 +154,7 @@ struct SecuritySettings {
 };
 
 struct Configuration {
+  std::filesystem::path path;  // This is the file that it was read from.
   ClusterSettings cluster;
   LogSettings log;
   ServerSettings server;

@@ -277,7 +277,7 @@ Result<Configuration> parse_configuration(std::string_view text,
                       error.source().begin.line,
                       boost::replace_all_copy(std::string(error.description()), "\r", "\\r"));
   }
-  Configuration configuration;
+  Configuration configuration{.path = path};
   TableReader reader(root, "the file", path);
   read_root(reader, configuration);
   KEELKV_RETURN_IF_ERROR(reader.finish());

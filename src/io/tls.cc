@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "io/peer_host_check.h"
 #include "io/prometheus.h"
 #include "io/tls_resumption.h"
 
@@ -118,12 +119,9 @@ UnixMilliseconds compute_authority_expiry_time(SSL_CTX* context) {
   return first_valid == times.end() ? *times.rbegin() : *first_valid;
 }
 
-bool has_host(SSL_CTX* context, const std::string& host) {
+bool presents_host(SSL_CTX* context, const std::string& host) {
   X509* const certificate = context == nullptr ? nullptr : SSL_CTX_get0_certificate(context);
-  return certificate != nullptr &&
-         (is_numeric_host(host)
-              ? X509_check_ip_asc(certificate, host.c_str(), 0)
-              : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
+  return certificate != nullptr && has_host(certificate, host);
 }
 
 // If the certificate's file has no chain, OpenSSL would look for one among the authorities in each
@@ -167,7 +165,7 @@ Status TlsContext::reload() {
   // OpenSSL's default would prompt for the passphrase of an encrypted key, and block this thread.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   const auto& [certificate_file, key_file, ca_file, require_client_certificate, own_host, role,
-               client_hosts] = options_;
+               client_hosts, peer_host_check] = options_;
   if (!certificate_file.empty()) {
     KEELKV_RETURN_IF_ERROR(
         check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
@@ -184,8 +182,8 @@ Status TlsContext::reload() {
                                                : SSL_CTX_load_verify_file(context, ca_file.c_str()),
                                            "CA", ca_file));
   const auto client_host =
-      std::ranges::find_if(client_hosts, std::bind_front(has_host, get_context().get()));
-  if (client_host != client_hosts.end() && !has_host(context, *client_host)) {
+      std::ranges::find_if(client_hosts, std::bind_front(presents_host, get_context().get()));
+  if (client_host != client_hosts.end() && !presents_host(context, *client_host)) {
     return make_error(ErrorCode::kInvalidArgument, "clients would refuse {:?} for host {}",
                       certificate_file, *client_host);
   }
@@ -197,6 +195,7 @@ Status TlsContext::reload() {
   build_chain_once(context);
   if (role == TlsRole::kServer) enable_session_resumption(context);
   decode_trusted_extensions(context);
+  if (peer_host_check) peer_host_check->install(context);
   const std::lock_guard lock(context_mutex_);
   context_ = owner;
   return {};

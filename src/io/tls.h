@@ -18,6 +18,7 @@ struct ssl_st;
 namespace keelkv::io {
 
 class MetricSet;
+class PeerHostCheck;
 
 enum class TlsRole : std::uint8_t { kClient, kServer, kClientAndServer };
 
@@ -33,6 +34,7 @@ struct TlsOptions {
   TlsRole role = TlsRole::kClient;  // Loading checks that the certificate's key usage allows it.
   // Clients may verify these names, so a reload must keep the first that the loaded one has.
   std::vector<std::string> client_hosts;
+  std::shared_ptr<PeerHostCheck> peer_host_check = {};
 };
 
 // Certificates for both directions, TLS 1.2 or newer. A connecting side verifies that the server's

@@ -119,3 +119,56 @@ def test_documented_certificates_and_user_work(start_cluster, tmp_path):
         client.execute("AUTH", "game", "PASSWORD")
         request = "IDEMPOTENT {player:7}:match-91 HINCRBY {player:7}:items gold 50"
         assert client.execute(*request.split()) == 50
+
+
+@pytest.mark.parametrize("is_authority_shared", [True, False])
+def test_application_certificate_has_no_peer_access(
+    is_authority_shared, start_cluster, authority, tmp_path
+):
+    node_files = authority.issue_certificate("node")
+    client_authority = authority if is_authority_shared else CertificateAuthority(tmp_path / "other")
+    settings = make_tls_settings("peer_tls", *node_files)
+    settings |= make_tls_settings("client_tls", *node_files)
+    settings["security.peer_tls.ca_file"] = authority.certificate_file
+    cluster = start_cluster(settings=settings)
+    path = cluster.directory / "keelkv.toml"
+    text = path.read_text()
+    # `keelkv local up` presents no client certificate, so they become necessary only now.
+    setting = f'[security.client_tls]\nca_file = "{client_authority.certificate_file}"'
+    assert "[security.client_tls]" in text
+    path.write_text(text.replace("[security.client_tls]", setting))
+    cluster.kill_nodes("a", "b", "c")
+    cluster.start_nodes("a", "b", "c")
+
+    def has_peer_access(certificate_file, key_file):
+        tool_path = tmp_path / "tool.toml"
+        tool_text = text.replace(str(node_files[0]), str(certificate_file))
+        tool_path.write_text(tool_text.replace(str(node_files[1]), str(key_file)))
+        return_codes = {
+            run_keelkv(*command.split(), "--config", tool_path, check=False).returncode
+            for command in ("quarantine list --name log-a1", "cluster status")
+        }
+        return {(0,): True, (1,): False}.get(tuple(return_codes))
+
+    wait_until(lambda: has_peer_access(*node_files), "the nodes accept their own certificate")
+    assert has_peer_access(*client_authority.issue_certificate("game", usage="clientAuth")) is False
+    other_files = authority.issue_certificate("other", address="127.0.0.2")
+    assert has_peer_access(*other_files) is not is_authority_shared
+
+    added_node = 'name = "log-a2"\nrole = "log"\nsite = "a"\nhost = "127.0.0.2"\npeer_port = 6900'
+    path.write_text(f'{path.read_text()}\n[[nodes]]\n{added_node}\ndirectory = "log-a2"\n')
+    wait_until(lambda: has_peer_access(*other_files), "running nodes accept an added one")
+
+
+def test_tools_take_the_authority_from_the_environment_or_name_tls(
+    start_cluster, authority, monkeypatch
+):
+    files = authority.issue_certificate("node")
+    settings = make_tls_settings("client_tls", *files) | make_tls_settings("peer_tls", *files)
+    settings["security.peer_tls.ca_file"] = authority.certificate_file
+    address = start_cluster(settings=settings).address
+    for command in ("cluster status", "export unused.rdb", "bench"):
+        result = run_keelkv(*command.split(), "--address", address, check=False)
+        assert "--tls-ca-file" in result.stderr, command
+    monkeypatch.setenv("KEELKV_TLS_CA_FILE", str(authority.certificate_file))
+    run_keelkv("cluster", "status", "--address", address)

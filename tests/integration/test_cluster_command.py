@@ -128,6 +128,18 @@ def test_example_configuration_is_valid():
     assert "its log nodes are: log-a1, log-b1, log-c1" in result.stderr
 
 
+@pytest.mark.parametrize("has_machine", [True, False])
+def test_node_warns_if_it_has_no_machine(has_machine, tmp_path):
+    example = (REPOSITORY_ROOT / "deploy" / "keelkv.example.toml").read_text()
+    assert example.count("\nmachine = ") == example.count("[[nodes]]")
+    text = example if has_machine else example.replace("\nmachine = ", "\n# machine = ")
+    path = tmp_path / "keelkv.toml"
+    path.write_text(text.replace(".example.net", ".invalid").replace("/var/lib", str(tmp_path)))
+    # The missing certificates stop the node.
+    result = run_keelkv("data-node", "--config", path, "--name", "data-a1", check=False)
+    assert ("has no `machine`" in result.stderr) != has_machine
+
+
 def write_configuration(directory, base_port):
     """Returns the path of a file with host names and a password, and the (role, name) pairs."""
     (directory / "password").write_text("secret\r\n")
