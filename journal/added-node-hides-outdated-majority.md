@@ -14,7 +14,7 @@ The first fix compared only names. A second model tester replaced a cut-off node
 
 **What remains.** Removed nodes that the operator leaves running, and that are a majority of their map, keep their users. Otherwise two destroyed nodes would block such changes for good.
 The cluster cannot tell those from running ones, and the running ones see the same as in an outage of the system log, during which they must serve.
-`security/removed_nodes_keep_deleted_user` is an expected failure.
+[A later fix](unconfirmed-node-accepts-revoked-password.md#removed-nodes) supersedes this, and the decision below.
 
 **Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/security/added_node_lets_cut_off_nodes_keep_deleted_user.py` with `changed_address_lets_cut_off_node_keep_deleted_user.py`.
 

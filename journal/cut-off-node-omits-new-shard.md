@@ -1,18 +1,14 @@
-# A cut-off node reports a topology without the new shards (open)
+**Options.**
 
-**Found by** an independent model tester of the core.
-
-**Symptom.** A site was cut off from the other nodes during a resharding from one to four shards, and the client still reached all sites. `CLUSTER SLOTS` in that site kept listing two shards.
-`DBSIZE` on them counted 1,000 of 2,000 keys, and `FLUSHALL` left the rest. A data node that resumes after a pause gives such a topology briefly, also on its site address.
-
-**Cause.** A node answers from its last cluster map, however old that is. A new shard takes its first slots 0.5 s after it is listed, without evidence that every node lists it.
-The client then has an [old topology on new connections](keyless-commands-miss-slot-moves.md#what-remains), which the shards cannot detect.
-
-**Possible fixes, none implemented.**
-
-| Fix | Obstacle |
+| Option | Outcome |
 |---|---|
-| Refuse topology commands while the node's map has a resharding that it cannot confirm | A paused node may not have heard of the resharding. |
-| Refuse them unless the map is confirmed, and let a new shard wait until each node has listed it or its confirmation has expired | No client could connect while the system shard has no quorum, although the data shards work. It also needs a new message. |
+| Refuse topology commands while the node's map has a resharding that it cannot confirm | Not enough alone: a paused node may not have heard of the resharding. |
+| Refuse them without the lease on the users, and let each new shard wait until all nodes list it or 11 s have passed | First rejected, because no client could connect while the system log has no quorum. That was wrong: the lease survives on a majority of the data nodes, and a node without it serves no data anyway. But while one node is down, 60 new shards would wait 11 minutes. |
+| Only publish the map that has the move | A node lists a new shard when its *view* shows the import, which a node with a current map may not see. |
+| Both of the first two, with the listing in the map | Chosen. |
 
-**Test.** `topology/cut_off_node_omits_new_shard` is an expected failure.
+**Fix.** [The protocol](../docs/contributors/users.md#new-shards). The announcement is an entry of the settings table, and the hold a field of `StartSlotMove`. Release 0.4 ignores both, so the fix is complete once every data node is upgraded.
+
+**Cost.** While a data node is unreachable, a resharding that adds shards starts 11 s later, once for each controller. While most are, new shards take no slots. `CLUSTER SLOTS`, `SHARDS` and `NODES` wait for a clock sample, and for a round trip between sites on a port without a copy or while a new shard is unlisted. A node that is cut off refuses them.
+
+**Tests.** `topology/cut_off_node_omits_new_shard`, and `ShardAnnouncer` in `tests/unit/control`.

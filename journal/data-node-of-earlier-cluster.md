@@ -19,7 +19,7 @@ advises an empty directory.
 
 ## What remains
 
-That data node keeps its earlier map and users until it is restarted. It does not exit, because two old disks look the same to a node
+That data node keeps its earlier map until it is restarted, but [no longer serves its users](unconfirmed-node-accepts-revoked-password.md#nodes-of-an-earlier-cluster). It does not exit, because two old disks look the same to a node
 whose replicas may be the last current state.
 
 ## Tests

@@ -28,7 +28,7 @@ The tool stays with one node. At first it moved on while there was no controller
 
 A later model tester corrupted one byte of the only remaining log. Its end equalled the replicas', so none was saved, and the empty members never caught up.
 A log on a node with damaged files now counts only up to its snapshot. Saving the replica was not enough, because a log is trimmed only once two sites have the snapshot.
-So a member that cannot read an entry below its snapshot answers a catch-up as if it had trimmed it. A corrupt snapshot at the replicas' own position is not covered.
+So a member that cannot read an entry below its snapshot answers a catch-up as if it had trimmed it. A corrupt snapshot at the replicas' own position was [covered later](safe-restart-discards-only-copy.md#a-replica-at-the-position-of-a-corrupt-snapshot).
 
 Creating the log on the empty members first was rejected: they would be voters, and could elect an empty log before the upload ends.
 

@@ -85,7 +85,7 @@ had passed by the timing of its seed. Forcing now ends such a candidacy.
   their holder returns. If that holder was wiped too, nothing can report them.
 - Of two branches that both committed, the one with the higher epoch continues. That is usually the newer one.
 - A member that quarantines its log counts as damaged until it is refilled. Two of those need `force-recover`.
-- `force-recover` saves replicas of data shards only, not the cluster map in a data node's memory.
+- `force-recover` saved replicas of data shards only, until [a later fix](forced-recovery-skips-replica.md) added the cluster map.
 - A conflict more than 64 epochs old is not recognized.
 - A member that is killed within 200 ms of the last write may not know that this write committed. If it
   is the only lost one, it is dropped like any uncommitted tail.

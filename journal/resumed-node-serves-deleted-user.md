@@ -41,8 +41,15 @@ Peers close their channels to a suspended node, so a later message arrives on a 
 
 **Tests** in `documented`: `earlier_clock_dispute_hides_suspension`, `resumed_node_without_log_serves_deleted_user` and `resumed_node_delivers_to_deleted_user`.
 
-**What remains.** A cluster without stored users keeps the old rule, so its first change, a restriction of `default`, can be missed (`resumed_node_misses_first_acl_change`).
-The new rule would close that too, but would take 9 s of replica reads in each partition from every cluster that never uses ACLs.
-Keyspace events on a site address are not held. Their stream starts only after a log node has answered, but that one need not be a member of the system log. This has not been reproduced.
+## The first change of users
+
+A cluster without stored users kept the old rule, so its first change, a restriction of `default`, could be missed (`resumed_node_misses_first_acl_change`). That exemption is deleted.
+Keyspace events on a site address are now held like messages. No leak of those was reproduced, so only the ordinary tests of events cover that code.
+
+**Cost.** Every cluster now loses up to 9 s of replica reads on a cut-off node that reaches no log node with an agreeing clock. `test_isolated_replica_gives_no_answer_about_a_passed_deadline` failed again, as in the first attempt above.
+Its reads of deadlines now run with `read_mode = "lease"`, and the default mode must refuse every read.
+
+**Not built.** Acknowledging the first change only when every data node has it would keep those reads, but a node that is down would block the first revocation. Comparing a log node's elapsed-time clock for each request
+would keep them where only wall clocks disagree; the samples of a shard carry no such time.
 
 The first fix also [lost the messages of clients that close at once](disconnect-loses-waiting-publish.md).

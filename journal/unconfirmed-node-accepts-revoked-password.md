@@ -1,0 +1,38 @@
+# Nodes that could not confirm their users accepted revoked passwords
+
+## A node that is cut off
+
+**Problem.** `KEELKV AUTH` checked the last known users, so that an operator could run `status` and `force-recover` in an outage. A deleted user could do so too (`security/cut_off_node_accepts_revoked_password`), and its old connections still got `INFO`.
+
+| Option | Outcome |
+|---|---|
+| Accept only the password of `password_file` | That is the password that `ACL SETUSER default resetpass` revokes. |
+| A Unix socket on the node | `force-recover` must switch to the node with the newest map, which is on another machine. |
+| A peer certificate on the client port | Client ports can be plaintext, or trust another authority. |
+| The peer port, with `--config` as `backup` and `quarantine` take it | Chosen. Whoever has that credential can already read and write every log. |
+| The same, as an automatic fallback | Without peer TLS, the tool would seem to accept a revoked password. |
+
+A `default` user without a password keeps the old path, so local clusters need no option. A cut-off node does not notice that such a user has since got a password, and shows `status` and `INFO` to everyone as before.
+
+**Cost.** In an outage, a cluster with a password needs `--config`, and the error says so. `INFO` stops with the lease; the metrics port does not.
+
+**Tests.** That script, `tests/fault/test_unconfirmed_users.py`, and the simulator, which no longer excuses `KEELKV AUTH` and finds `bug_authenticate_unconfirmed_user`.
+
+## Removed nodes
+
+**Problem.** Replaced data nodes that kept running, and were a majority of their map, [confirmed each other's users](added-node-hides-outdated-majority.md) after a revocation was acknowledged.
+
+**Fix.** Their set stays in the map, and changes get `UNCERTAIN`, until `keelkv cluster confirm-stopped`. It is no option of `remove-node`, because a node that `add-node` has replaced under its own name is not removed.
+Counting the majority only while a node reaches the log of one of its shards was rejected: such nodes can reach a shard's log and not the system log, and every outage of all log nodes would end replica reads and `AUTH`.
+
+**Cost.** One more step after the loss of most data nodes. A controller of release 0.4 still erases such a set.
+
+**Tests.** `security/removed_nodes_keep_deleted_user`, and `Planner.RemovedMajorityCountsAsRunningUntilTheOperatorConfirmsItsStop`.
+
+## Nodes of an earlier cluster
+
+**Problem.** [Such a node](data-node-of-earlier-cluster.md) took the new cluster's lower positions as a confirmation of its own map.
+
+**Fix.** `MapPositionQuery` has the cluster ID. Several such nodes could still confirm each other, so a node asks no data node once the log nodes of two sites report another ID. It keeps its replicas, because two old disks look the same.
+
+**Test.** `security/node_of_earlier_cluster_keeps_users`.
