@@ -14,6 +14,8 @@
 
 A `default` user without a password keeps the old path, so local clusters need no option. A cut-off node does not notice that such a user has since got a password, and shows `status` and `INFO` to everyone as before.
 
+The first version also refused `status` during an installation with one log node missing, which `test_cluster_command.py` found. A node that sees two empty sites and no trace of a cluster has nothing to reveal or recover, and accepts `password_file`.
+
 **Cost.** In an outage, a cluster with a password needs `--config`, and the error says so. `INFO` stops with the lease; the metrics port does not.
 
 **Tests.** That script, `tests/fault/test_unconfirmed_users.py`, and the simulator, which no longer excuses `KEELKV AUTH` and finds `bug_authenticate_unconfirmed_user`.

@@ -86,6 +86,18 @@ std::vector<log::NodeAddress> list_probed_nodes(const std::vector<CopyAssignment
   return {nodes.begin(), nodes.end()};
 }
 
+bool awaits_creation(const std::vector<NodeRecord>& nodes, const ClusterView& view) {
+  std::set<std::string_view> empty_sites;
+  for (const NodeRecord& node : nodes) {
+    const CopyStatus* const map_copy = view.find_copy(node.name, kSystemShardId);
+    if (map_copy != nullptr && map_copy->commit_lsn > 0) return false;
+    if (node.role != NodeRole::kLog || !view.is_available(node.name)) continue;
+    if (!view.get_node(node.name).stored_logs.empty()) return false;
+    empty_sites.insert(node.site);
+  }
+  return empty_sites.size() >= log::kQuorumSize;
+}
+
 // Handles the operations that need only a log session.
 void operate_on_session(log::LogSession& session, const CopyOperation& operation) {
   if (const auto* replace = std::get_if<ReplaceLogMember>(&operation)) {
@@ -494,6 +506,7 @@ void ControlNode::publish_topology() {
   topology.log_nodes = list_known_log_nodes(get_map(), configuration_);
   // A stored password replaces that of the configuration file as soon as this node has read it.
   if (!system_log_.is_loaded()) topology.users = system_log_.get_map().users;
+  topology.awaits_creation = !topology.is_initialized && awaits_creation(list_nodes(), view_);
   if (topology == *topology_) return;
   log_client_.get_client().set_log_nodes(topology.log_nodes);
   log_client_.get_client().set_cluster_version(topology.cluster_version);

@@ -87,6 +87,8 @@ struct CopyAssignment {
 struct Topology {
   static constexpr std::uint16_t kNoShard = 0xFFFF;
 
+  // The log nodes of two sites are empty, and no reachable node knows of a cluster.
+  bool awaits_creation = false;
   // It is false until this node has read a cluster map with at least kOldestClusterVersion. There
   // are no shards and no settings then, and `users` are those of the part of the system log that
   // this node has read.

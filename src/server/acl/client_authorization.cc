@@ -83,7 +83,7 @@ ClientAuthorization::Decision ClientAuthorization::decide_request(
     const bool is_diagnosis = spec.has_flag(kAllowUnconfirmed);
     // KEELKV AUTH has the user's name as its third word.
     const std::string_view name = is_diagnosis && spec.has_flag(commands::kNoAuth) ? arguments[2] : user_name_;
-    const bool is_optional = is_diagnosis && (is_public_user(name) || reach_injection_point("bug_authenticate_unconfirmed_user"));
+    const bool is_optional = is_diagnosis && (is_public_user(name) || directory_.awaits_creation() || reach_injection_point("bug_authenticate_unconfirmed_user"));
     if (std::exchange(needs_outcome_, false)) {
       return was_confirmed_ || is_optional ? Decision::kProceed : Decision::kRefuse;
     }

@@ -68,7 +68,7 @@ class ClientAuthorization {
   const User* user_ = nullptr;
   std::string user_name_{kDefaultUserName};
   std::uint64_t user_id_ = 0;
-  // The client was admitted without a password, by users that may have been outdated at this time.
+  // The client was admitted by users that may have been outdated at this time.
   std::optional<MonotonicTime> unconfirmed_admission_time_;
   Duration confirmation_timeout_{};
   // The waiting request needs the outcome of its own confirmation, and not only a lease.

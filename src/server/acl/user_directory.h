@@ -24,6 +24,10 @@ class UserDirectory {
   // The caller then calls ClientAuthorization::refresh_user() for each client.
   void set_users(std::shared_ptr<const UserTable> users) { users_ = std::move(users); }
 
+  // See Topology::awaits_creation.
+  bool awaits_creation() const { return awaits_creation_; }
+  void set_awaits_creation(bool awaits_creation) { awaits_creation_ = awaits_creation; }
+
   // The users have every change that was acknowledged before `time`. A time before the previous one
   // shortens the lease.
   void record_confirmation(MonotonicTime time) {
@@ -36,6 +40,7 @@ class UserDirectory {
  private:
   MonotonicTime lease_end_ = MonotonicTime::min();
   MonotonicTime confirmed_time_ = MonotonicTime::min();
+  bool awaits_creation_ = false;
   std::shared_ptr<const UserTable> users_;
   const Duration lease_duration_;
 };
