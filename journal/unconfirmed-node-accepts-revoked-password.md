@@ -18,7 +18,7 @@ The first version also refused `status` during an installation with one log node
 
 **Cost.** In an outage, a cluster with a password needs `--config`, and the error says so. `INFO` stops with the lease; the metrics port does not.
 
-**Tests.** That script, `tests/fault/test_unconfirmed_users.py`, and the simulator, which no longer excuses `KEELKV AUTH` and finds `bug_authenticate_unconfirmed_user`.
+**Tests.** That script, `tests/fault/test_unconfirmed_users.py`, `test_only_the_peer_port_recovers_the_system_log`, and the simulator, which no longer excuses `KEELKV AUTH` and finds `bug_authenticate_unconfirmed_user`.
 
 ## Removed nodes
 

@@ -156,7 +156,8 @@ class ClusterCommandBuilder {
                     [](ClusterOperations& operations, const ClusterArguments& arguments) {
                       return operations.remove_node(arguments.node_name);
                     });
-    add_command("confirm-stopped", "State that the replaced data nodes that `status` names have stopped",
+    add_command("confirm-stopped",
+                "State that the replaced data nodes that `status` names have stopped",
                 [](ClusterOperations& operations, const ClusterArguments&) {
                   return operations.confirm_stopped_nodes();
                 });

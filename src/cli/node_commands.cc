@@ -29,8 +29,10 @@ Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode
                           config::find_node(configuration, arguments.node_name, role));
   set_log_level(configuration.cluster.log_level);
   if (node.machine.empty() && configuration.log.read_mode == ReadMode::kConfirmed) {
-    log_warning("{}: node {} has no `machine`, so reads can take a round trip between sites; set it "
-                "on every node", arguments.configuration_path, node.name);
+    log_warning(
+        "{}: node {} has no `machine`, so reads can take a round trip between sites; set it "
+        "on every node",
+        arguments.configuration_path, node.name);
   }
   KEELKV_RETURN_IF_ERROR(prepare_node_environment(configuration, node));
   return run_node(configuration, node);

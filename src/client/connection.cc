@@ -30,7 +30,9 @@ std::string_view get_cause(const Error& error, const io::Endpoint& endpoint) {
 
 Connection::Connection(io::EventLoop& loop, const io::Endpoint& endpoint,
                        const ConnectionOptions& options)
-    : endpoint_(endpoint), uses_tls_(options.credentials.tls != nullptr), channel_(loop, endpoint, *this, options) {
+    : endpoint_(endpoint),
+      uses_tls_(options.credentials.tls != nullptr),
+      channel_(loop, endpoint, *this, options) {
   destinations_.assign(channel_.get_handshake_reply_count(), &handshake_reply_);
 }
 
@@ -50,9 +52,11 @@ void Connection::handle_close(const Error& error) {
   // A TLS port closes or resets a plaintext connection without a reply.
   const bool may_expect_tls =
       !uses_tls_ && consumed_bytes_ + buffered_bytes_ == 0 && error.message.ends_with(" peer");
-  fail_requests({ErrorCode::kUnavailable,
-                 fmt::format("{}: {}{}", io::format_endpoint(endpoint_), error.message,
-                             may_expect_tls ? " before any reply; if that port uses TLS, see --tls-ca-file" : "")});
+  fail_requests(
+      {ErrorCode::kUnavailable,
+       fmt::format(
+           "{}: {}{}", io::format_endpoint(endpoint_), error.message,
+           may_expect_tls ? " before any reply; if that port uses TLS, see --tls-ca-file" : "")});
 }
 
 std::size_t Connection::handle_input(std::string_view input) {

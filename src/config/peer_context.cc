@@ -41,7 +41,7 @@ Result<io::PeerContext> make_peer_context(const Configuration& configuration,
                                  .require_client_certificate = true,
                                  .own_host = node.host,
                                  .role = role,
- .peer_host_check = make_host_check(configuration)};
+                                 .peer_host_check = make_host_check(configuration)};
     KEELKV_ASSIGN_OR_RETURN(context.tls, io::TlsContext::load(options));
   }
   return context;

@@ -40,7 +40,8 @@ Result<const ShardRecord*> find_shard(const ClusterMap& map, std::string_view te
   return &shard->second;
 }
 
-Status submit_request(ControlNode& node, const MapRequest& request, const AdminCall& call, const std::string& json = kEmptyReply) {
+Status submit_request(ControlNode& node, const MapRequest& request, const AdminCall& call,
+                      const std::string& json = kEmptyReply) {
   node.submit_request({call.requester, request}, [call, json](const Result<RequestResult>& result) {
     result ? call.reply(json) : call.reply(std::unexpected(result.error()));
   });

@@ -36,9 +36,10 @@ void AdminService::accept_channel(std::unique_ptr<io::PeerChannel> channel) {
 
 void AdminService::handle_frame(std::uint64_t channel_id, std::string_view frame) {
   // Any further request is ignored.
-  channels_.at(channel_id)->set_callbacks(
-      {.handle_frame = [](std::string_view) {},
-       .handle_close = [this, channel_id](const Error&) { channels_.erase(channel_id); }});
+  channels_.at(channel_id)
+      ->set_callbacks(
+          {.handle_frame = [](std::string_view) {},
+           .handle_close = [this, channel_id](const Error&) { channels_.erase(channel_id); }});
   Result<AdminCall> call = parse_call(frame);
   if (!call) return send_reply(channel_id, std::unexpected(call.error()));
   call->reply = std::bind_front(&AdminService::send_reply, this, channel_id);
@@ -49,7 +50,8 @@ void AdminService::handle_frame(std::uint64_t channel_id, std::string_view frame
 void AdminService::send_reply(std::uint64_t channel_id, const Result<std::string>& json) {
   const auto channel = channels_.find(channel_id);
   if (channel == channels_.end()) return;
-  channel->second->send_message(json ? AdminReply{.json = *json} : AdminReply{.error = json.error()});
+  channel->second->send_message(json ? AdminReply{.json = *json}
+                                     : AdminReply{.error = json.error()});
 }
 
 }  // namespace keelkv::control

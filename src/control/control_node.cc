@@ -116,7 +116,8 @@ void operate_on_copy(shard::Shard& copy, const CopyOperation& operation) {
     }
   };
   const auto start_move = [&copy](const StartSlotMove& start) {
-    copy.start_slot_move({start.move.id, start.move.target, start.move.slots, start.is_target_unlisted});
+    copy.start_slot_move(
+        {start.move.id, start.move.target, start.move.slots, start.is_target_unlisted});
   };
   const auto deliver = [&copy](const DeliverMoveMessage& delivery) {
     copy.handle_move_message(delivery.message);

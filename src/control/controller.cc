@@ -139,7 +139,8 @@ void Controller::propose_next_request() {
 Result<std::vector<MapChange>> Controller::decide_request(const ControllerRequest& request) const {
   const SystemLog& system_log = dependencies_.system_log;
   const SharedStatePolicy& policy = dependencies_.policy;
-  if (!request.requester.user_name.empty() && !reach_injection_point("bug_skip_authorization_on_controller")) {
+  if (!request.requester.user_name.empty() &&
+      !reach_injection_point("bug_skip_authorization_on_controller")) {
     KEELKV_RETURN_IF_ERROR(policy.authorize_request(system_log.get_map(), request.requester));
   }
   MapEditor editor(system_log.get_map());

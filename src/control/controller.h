@@ -65,7 +65,8 @@ class Controller {
   std::set<LogOperation> running_operations_;
   std::set<ShardId> created_logs_;
   HandoverBackoff handover_backoff_;
-  ShardAnnouncer announcer_{dependencies_.publish_map, [&host = dependencies_.host] { return host.get_time(); }};
+  ShardAnnouncer announcer_{dependencies_.publish_map,
+                            [&host = dependencies_.host] { return host.get_time(); }};
   MonotonicTime next_step_time_ = MonotonicTime::max();
   // Callbacks that may outlive the controller hold a weak reference.
   std::shared_ptr<Controller*> self_ = std::make_shared<Controller*>(this);

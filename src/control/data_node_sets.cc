@@ -98,7 +98,8 @@ std::set<std::string> list_unconfirmed_removals(const ClusterMap& map) {
   for (const DataNodeSet& nodes : read_earlier_sets(map)) {
     if (!has_outdated_majority(map, nodes, {})) continue;
     for (const std::string& name : list_removed_nodes(map, nodes)) {
-      descriptions.insert(fmt::format("{} at {}", name, io::format_endpoint({nodes.at(name).host, nodes.at(name).peer_port})));
+      descriptions.insert(fmt::format(
+          "{} at {}", name, io::format_endpoint({nodes.at(name).host, nodes.at(name).peer_port})));
     }
   }
   return descriptions;

@@ -298,8 +298,9 @@ class Diagnosis {
     }
     for (const auto& [node, copy] : view_.list_copies(shard.id)) {
       if (copy->is_stalled) {
-        add_shard_problem(shard.id, fmt::format("the worker on {} does not respond", node),
-                          "look for a long command in SLOWLOG, or restart the node if that is safe");
+        add_shard_problem(
+            shard.id, fmt::format("the worker on {} does not respond", node),
+            "look for a long command in SLOWLOG, or restart the node if that is safe");
       } else if (!copy->problem.empty()) {
         add_shard_problem(shard.id, fmt::format("on {}: {}", node, copy->problem),
                           "see that node's log");

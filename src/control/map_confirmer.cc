@@ -26,7 +26,8 @@ bool is_cluster_replaced(const ClusterMap& map, const ClusterView& view) {
 
 }  // namespace
 
-MapConfirmer::MapConfirmer(SystemLog& system_log, SystemShardHost& host, const ClusterView& view, Duration round_interval)
+MapConfirmer::MapConfirmer(SystemLog& system_log, SystemShardHost& host, const ClusterView& view,
+                           Duration round_interval)
     : system_log_(system_log),
       host_(host),
       view_(view),
@@ -162,7 +163,8 @@ void MapConfirmer::query_data_nodes() {
       if (!query->is_finished) return;
       finish_query(has_majority ? std::optional(query->highest_position) : std::nullopt);
     };
-    host_.send_request(node, MapPositionQuery{system_log_.get_map().cluster.id}, kDataNodeTimeout, record_answer);
+    host_.send_request(node, MapPositionQuery{system_log_.get_map().cluster.id}, kDataNodeTimeout,
+                       record_answer);
   }
 }
 

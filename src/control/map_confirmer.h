@@ -19,7 +19,8 @@ namespace keelkv::control {
 class MapConfirmer {
  public:
   // Without a request, a round starts every `round_interval`.
-  MapConfirmer(SystemLog& system_log, SystemShardHost& host, const ClusterView& view, Duration round_interval);
+  MapConfirmer(SystemLog& system_log, SystemShardHost& host, const ClusterView& view,
+               Duration round_interval);
 
   // Calls `callback` with true once a round that starts after this call has succeeded. It gets
   // false after `timeout`, or at the next failure if rounds have already failed for that long.

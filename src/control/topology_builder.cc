@@ -88,8 +88,8 @@ void list_new_shards(const ClusterMap& map, const ClusterView& view, Topology& t
     if (!map.shards.at(move.target).slots.empty()) continue;
     const std::optional<LocatedCopy> target = view.find_newest_copy(move.target);
     std::vector<SlotRange>& source_slots = get_listed_slots(move.source);
-    const bool has_functions = is_target_announced(map, move) ||
-                               (target && target->status->latest_import_move_id >= id);
+    const bool has_functions =
+        is_target_announced(map, move) || (target && target->status->latest_import_move_id >= id);
     if (!has_functions || count_slots(source_slots) < 2) continue;
     const Slot slot = move.slots.front().first;
     source_slots = make_slot_ranges(make_slot_set(source_slots).reset(slot));

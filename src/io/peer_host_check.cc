@@ -19,7 +19,8 @@ constexpr Duration kMinListingInterval = 1s;
 std::vector<std::shared_ptr<X509>> read_certificates(const std::string& path) {
   std::vector<std::shared_ptr<X509>> certificates;
   const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
-  while (X509* certificate = file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, nullptr) : nullptr) {
+  while (X509* certificate =
+             file ? PEM_read_bio_X509_AUX(file.get(), nullptr, nullptr, nullptr) : nullptr) {
     certificates.emplace_back(certificate, X509_free);
   }
   ERR_clear_error();  // The end of the file is an error too.
@@ -67,7 +68,8 @@ bool PeerHostCheck::accepts_chain(X509_STORE_CTX* verification) {
   std::array<char, 256> subject{};
   X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
   log_warning(
-      "certificate {:?} gets no peer access: its authority may also sign clients ({}), and it is no "
+      "certificate {:?} gets no peer access: its authority may also sign clients ({}), and it is "
+      "no "
       "server certificate for the host of a node in the configuration file",
       std::string_view(subject.data()), client_ca_file_);
   return false;

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import SITES, Connection, ReplyError, wait_until
+from harness import SITES, Connection, ReplyError, run_keelkv, wait_until
 from harness.resp import is_listening
 
 pytestmark = pytest.mark.prefers_memory
@@ -241,24 +241,27 @@ def test_shard_serves_and_fails_over_while_the_system_log_has_no_quorum(start_cl
         assert client.execute("INCR", key) == count + 1
 
 
-def test_last_known_password_recovers_the_system_log(start_secured_cluster, connect, tmp_path):
+def test_only_the_peer_port_recovers_the_system_log(start_secured_cluster, connect, tmp_path):
     cluster = start_secured_cluster()
     wait_until(lambda: not get_error_code(connect(cluster, "c"), "AUTH", "new"), "log-c1 has it")
     cluster.kill_nodes("data-a1", "data-b1", "data-c1")
     cluster.wipe_nodes("log-a1", "log-b1")
     cluster.start_nodes(*SITES)
 
-    def run_cluster(password, *arguments):
-        options = ("--password-file", tmp_path / password)
-        return cluster.run_cluster(*arguments, *options, address=cluster.address, check=False)
+    def run_on_peer_ports(*arguments):
+        path = cluster.directory / "keelkv.toml"
+        return run_keelkv("cluster", *arguments, "--config", path, check=False)
 
     def is_diagnosed():
-        output = run_cluster("new", "status", "--json").stdout
+        output = run_on_peer_ports("status", "--json").stdout
         return output and json.loads(output)["cluster"]["needs_forced_recovery"]
 
     wait_until(is_diagnosed, "status advises a forced recovery")
-    assert "WRONGPASS" in run_cluster("old", "force-recover", "--accept-data-loss").stderr
+    for password in ("old", "new"):
+        arguments = ("force-recover", "--accept-data-loss", "--password-file", tmp_path / password)
+        refusal = cluster.run_cluster(*arguments, address=cluster.address, check=False)
+        assert "CLUSTERDOWN" in refusal.stderr
     assert get_error_code(connect(cluster, "a"), "AUTH", "new") == "CLUSTERDOWN"
-    result = run_cluster("new", "force-recover", "--accept-data-loss")
+    result = run_on_peer_ports("force-recover", "--accept-data-loss")
     assert result.returncode == 0, result.stderr
     assert connect(cluster, "a", "new").execute("ACL", "USERS") == ["default"]

@@ -126,7 +126,9 @@ def test_application_certificate_has_no_peer_access(
     is_authority_shared, start_cluster, authority, tmp_path
 ):
     node_files = authority.issue_certificate("node")
-    client_authority = authority if is_authority_shared else CertificateAuthority(tmp_path / "other")
+    client_authority = (
+        authority if is_authority_shared else CertificateAuthority(tmp_path / "other")
+    )
     settings = make_tls_settings("peer_tls", *node_files)
     settings |= make_tls_settings("client_tls", *node_files)
     settings["security.peer_tls.ca_file"] = authority.certificate_file

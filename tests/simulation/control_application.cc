@@ -234,8 +234,8 @@ class SimulatedClient {
     const std::string& name = request_.rbegin()[1];
     const std::string& password = request_.back();
     const bool is_accepted = authorization_.authenticate(name, password, get_time());
-    const ModelState* const state = find_state_with_password(
-        start_lsn_, name, password, is_accepted);
+    const ModelState* const state =
+        find_state_with_password(start_lsn_, name, password, is_accepted);
     if (state == nullptr) return report("was answered from outdated users");
     if (!is_accepted) return;
     password_ = password;

@@ -42,16 +42,20 @@ std::optional<Result<std::string>> send_request(const io::Endpoint& endpoint,
     if (reply && !reply->error) {
       json = reply->json;
     } else {
-      json = make_error(ErrorCode::kInvalidArgument, "{}", reply ? reply->error->message : reply.error().message);
+      json = make_error(ErrorCode::kInvalidArgument, "{}",
+                        reply ? reply->error->message : reply.error().message);
     }
   };
   const auto record_close = [&](const Error& error) {
-    if (!json) json = make_error(ErrorCode::kUnavailable, "{}: {}", io::format_endpoint(endpoint), error.message);
+    if (!json)
+      json = make_error(ErrorCode::kUnavailable, "{}: {}", io::format_endpoint(endpoint),
+                        error.message);
   };
   io::PeerChannel channel(loop, context, {.endpoint = endpoint}, control::kAdminServiceName,
                           {.handle_frame = record_reply, .handle_close = record_close},
                           /*idle_timeout=*/{});
-  channel.send_message(control::AdminRequest{arguments.front(), {arguments.begin() + 1, arguments.end()}});
+  channel.send_message(
+      control::AdminRequest{arguments.front(), {arguments.begin() + 1, arguments.end()}});
   loop.run_until([&] { return json.has_value(); }, MonotonicClock::now() + timeout);
   return json;
 }
@@ -77,8 +81,9 @@ std::optional<Result<std::string>> send_request(const io::Endpoint& endpoint,
 
 Result<Json> execute_on_node(const io::Endpoint& endpoint, const AdminCredentials& credentials,
                              const std::vector<std::string>& arguments, Duration timeout) {
-  std::optional<Result<std::string>> reply = std::visit(
-      [&](const auto& kind) { return send_request(endpoint, kind, arguments, timeout); }, credentials);
+  std::optional<Result<std::string>> reply =
+      std::visit([&](const auto& kind) { return send_request(endpoint, kind, arguments, timeout); },
+                 credentials);
   if (!reply) {
     return make_error(ErrorCode::kTimeout, "{} has not answered within {} s",
                       io::format_endpoint(endpoint), to_seconds(timeout));

@@ -539,8 +539,9 @@ Status ClusterOperations::remove_node(const std::string& name) {
 Status ClusterOperations::confirm_stopped_nodes() {
   KEELKV_ASSIGN_OR_RETURN(const Json reply, start_change({"CONFIRM-STOPPED"}));
   const auto nodes = reply.at("nodes").get<std::vector<std::string>>();
-  print_text(nodes.empty() ? "No removed node needs a confirmation.\n"
-                           : fmt::format("These nodes count as stopped: {}.\n", fmt::join(nodes, ", ")));
+  print_text(nodes.empty()
+                 ? "No removed node needs a confirmation.\n"
+                 : fmt::format("These nodes count as stopped: {}.\n", fmt::join(nodes, ", ")));
   return {};
 }
 

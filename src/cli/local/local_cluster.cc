@@ -7,11 +7,11 @@
 #include <future>
 #include <set>
 
-#include "config/peer_context.h"
 #include "cli/cluster/status_table.h"
 #include "cli/local/delay_relay.h"
 #include "cli/local/local_status.h"
 #include "cli/polling.h"
+#include "config/peer_context.h"
 #include "log/storage/restart_proof.h"
 
 namespace keelkv::cli {
@@ -217,12 +217,15 @@ Result<Json> LocalCluster::collect_status() const {
     queries.push_back(std::async(std::launch::async, [&]() -> Result<Json> {
       // A node that cannot confirm its users accepts no password. Release 0.4 has only that way.
       if (!credentials.password.empty()) {
-        KEELKV_ASSIGN_OR_RETURN(const io::PeerContext context,
+        KEELKV_ASSIGN_OR_RETURN(
+            const io::PeerContext context,
             config::make_peer_context(directory_.get_configuration(), {.name = "operator"}));
-        Result<Json> report = execute_on_node({node.host, node.peer_port}, context, {"STATUS"}, kStatusTimeout);
+        Result<Json> report =
+            execute_on_node({node.host, node.peer_port}, context, {"STATUS"}, kStatusTimeout);
         if (report || report.error().code == ErrorCode::kTimeout) return report;
       }
-      return execute_on_node({node.host, node.client_port}, credentials, {"STATUS"}, kStatusTimeout);
+      return execute_on_node({node.host, node.client_port}, credentials, {"STATUS"},
+                             kStatusTimeout);
     }));
   }
   std::vector<Json> reports;

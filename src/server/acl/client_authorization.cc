@@ -50,7 +50,8 @@ void ClientAuthorization::reset(MonotonicTime now) {
 bool ClientAuthorization::authenticate(std::string_view name, std::string_view password,
                                        MonotonicTime now) {
   const User* const user = directory_.find_user(name);
-  if (user == nullptr || !user->is_enabled() || !user->accepts_password_hash(hash_password(password)))
+  if (user == nullptr || !user->is_enabled() ||
+      !user->accepts_password_hash(hash_password(password)))
     return false;
   set_user(user);
   unconfirmed_admission_time_ = was_confirmed_ ? std::nullopt : std::optional(now);
@@ -70,7 +71,8 @@ bool ClientAuthorization::refresh_user() {
                                               !reach_injection_point("bug_ignore_user_id"));
   if (unconfirmed_admission_time_ < directory_.get_confirmed_time())
     unconfirmed_admission_time_.reset();
-  const bool is_revoked = is_deleted || (unconfirmed_admission_time_ && !is_public_user(user_name_));
+  const bool is_revoked =
+      is_deleted || (unconfirmed_admission_time_ && !is_public_user(user_name_));
   set_user(is_revoked ? nullptr : user);
   return !is_deleted;
 }
@@ -82,21 +84,26 @@ ClientAuthorization::Decision ClientAuthorization::decide_request(
   if ((flags & kNeedsConfirmation) != 0 && !is_hello_without_credentials(spec, arguments)) {
     const bool is_diagnosis = spec.has_flag(kAllowUnconfirmed);
     // KEELKV AUTH has the user's name as its third word.
-    const std::string_view name = is_diagnosis && spec.has_flag(commands::kNoAuth) ? arguments[2] : user_name_;
-    const bool is_optional = is_diagnosis && (is_public_user(name) || directory_.awaits_creation() || reach_injection_point("bug_authenticate_unconfirmed_user"));
+    const std::string_view name =
+        is_diagnosis && spec.has_flag(commands::kNoAuth) ? arguments[2] : user_name_;
+    const bool is_optional =
+        is_diagnosis && (is_public_user(name) || directory_.awaits_creation() ||
+                         reach_injection_point("bug_authenticate_unconfirmed_user"));
     if (std::exchange(needs_outcome_, false)) {
       return was_confirmed_ || is_optional ? Decision::kProceed : Decision::kRefuse;
     }
     needs_outcome_ = true;
     was_confirmed_ = false;
     confirmation_timeout_ = spec.has_flag(commands::kNoMulti) ? kChangeTimeout : kAccessTimeout;
-    if (is_diagnosis) confirmation_timeout_ = is_optional ? kDiagnosisTimeout : kProtectedDiagnosisTimeout;
+    if (is_diagnosis)
+      confirmation_timeout_ = is_optional ? kDiagnosisTimeout : kProtectedDiagnosisTimeout;
     return Decision::kConfirm;
   }
   if (directory_.has_lease(now) || reach_injection_point("bug_skip_user_lease")) {
     return Decision::kProceed;
   }
-  const bool needs_lease = transaction_flags || accesses_data(spec) || lists_shards(spec) || (shows_node_state(spec) && !is_public_user(user_name_));
+  const bool needs_lease = transaction_flags || accesses_data(spec) || lists_shards(spec) ||
+                           (shows_node_state(spec) && !is_public_user(user_name_));
   if (now < next_renewal_time_) return needs_lease ? Decision::kRefuse : Decision::kProceed;
   confirmation_timeout_ = needs_lease ? kAccessTimeout : kDiagnosisTimeout;
   return Decision::kConfirm;
