@@ -37,6 +37,10 @@ The backup process is in no map, and 0.2 sends no version in its requests. It do
 handshake, like every peer. Log nodes therefore report the peers whose latest handshake, within a minute, had an older protocol, and
 finalization names them. The first version listed only open connections. Its test passed twice and then failed, because the backup connects anew for each round. A backup that is not running at that moment is refused later, with a message that says to upgrade it.
 
+A restarted log node had forgotten those handshakes, so a finalization right after a rolling restart locked out a running old backup. Storing them would not help in an ordinary upgrade, where the log
+nodes that saw them ran the backup's own release. Finalization therefore waits until one log node has been reachable for 35 s, which exceeds the longest interval of a backup. That costs nothing unless
+it follows a restart at once. `backup/finalization_forgets_old_backup` tests it.
+
 ## What was checked
 
 `tests/fault/test_upgrade.py` runs the real 0.2.0 executable. Under the game load and a recorded history, it upgrades six nodes one

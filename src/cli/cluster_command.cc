@@ -15,6 +15,7 @@ struct ClusterArguments {
   bool should_watch = false;
   bool should_check = false;
   bool accepts_data_loss = false;
+  bool is_without_backup = false;
   std::uint32_t shard_count = 0;
   std::optional<ShardId> shard_id;
   std::string node_name;
@@ -67,9 +68,11 @@ class ClusterCommandBuilder {
     add_log_commands();
     add_command("finalize-upgrade",
                 "Enable this release's new features once every node runs it; cannot be undone",
-                [](ClusterOperations& operations, const ClusterArguments&) {
-                  return operations.finalize_upgrade();
-                });
+                [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                  return operations.finalize_upgrade(arguments.is_without_backup);
+                })
+        .add_flag("--without-backup", arguments_->is_without_backup,
+                  "Do not wait for backup processes to connect; none of an earlier release runs");
   }
 
  private:

@@ -1,5 +1,7 @@
 #include "control/admin_commands.h"
 
+#include <absl/strings/match.h>
+
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
@@ -80,10 +82,16 @@ Status rebalance(ControlNode& node, const AdminCall& call) {
 }
 
 Status finalize_upgrade(ControlNode& node, const AdminCall& call) {
+  if (call.arguments.size() > 1 ||
+      (!call.arguments.empty() && !absl::EqualsIgnoreCase(call.arguments[0], "nobackup"))) {
+    return make_error(ErrorCode::kInvalidArgument, "expected NOBACKUP or no argument");
+  }
   node.refresh_view([&node, call] {
     // A controller of an older release takes its own newest version for the final one.
     MapEditor editor(node.get_map());
-    const Status status = begin_finalization(editor, node.get_view());
+    Status status = begin_finalization(editor, node.get_view());
+    if (status && !editor.get_changes().empty() && call.arguments.empty())
+      status = check_backups_are_known(node.get_map(), node.get_view(), MonotonicClock::now());
     if (!status) return call.reply(std::unexpected(status.error()));
     std::ignore = submit_request(node, FinalizeUpgrade{}, call);
   });

@@ -130,7 +130,7 @@ def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     assert all("finalize-upgrade` first" in str(r) for r in connection.execute_pipeline(edits))
     assert connection.execute("ACL", "SETUSER", "game", *(f"+{name}" for name in old_names)) == "OK"
     cluster.wait_until_healthy()
-    cluster.run_cluster("finalize-upgrade")
+    cluster.run_cluster("finalize-upgrade", "--without-backup")
     assert connection.execute_pipeline(edits) == ["OK"] * len(edits)
 
 
@@ -162,7 +162,8 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     for name in ("log-b1", "log-c1"):
         restart_node(cluster, name, KEELKV)
     wait_until(
-        lambda: cluster.run_cluster("finalize-upgrade", check=False).returncode == 0,
+        lambda: cluster.run_cluster("finalize-upgrade", "--without-backup", check=False).returncode
+        == 0,
         "the upgrade is finalized",
     )
 

@@ -81,7 +81,7 @@ def test_cluster_starts_from_released_files(release_directory):
             dataset.check_tokens(cluster)
             if release_directory.name not in user_tokens.RELEASES_WITHOUT_USER_TOKENS:
                 user_tokens.check_user_token(cluster)
-        cluster.run_cluster("finalize-upgrade")
+        cluster.run_cluster("finalize-upgrade", "--without-backup")
         cluster.run_cluster("snapshot")
         cluster.wait_until_healthy()
         check_archive_is_continued(cluster, ["--archive", release_directory / "archive"])

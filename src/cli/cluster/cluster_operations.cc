@@ -12,6 +12,7 @@
 #include "base/release.h"
 #include "cli/cluster/status_table.h"
 #include "config/configuration.h"
+#include "control/planning/upgrading.h"
 
 namespace keelkv::cli {
 namespace {
@@ -572,10 +573,18 @@ Status ClusterOperations::rebalance() {
   return {};
 }
 
-Status ClusterOperations::finalize_upgrade() {
+Status ClusterOperations::finalize_upgrade(bool is_without_backup) {
   KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
   KEELKV_RETURN_IF_ERROR(describe_finalization(status));
-  KEELKV_RETURN_IF_ERROR(client_.execute_command({"FINALIZE-UPGRADE"}));
+  std::vector<std::string> command{"FINALIZE-UPGRADE"};
+  if (is_without_backup) command.emplace_back("NOBACKUP");
+  KEELKV_RETURN_IF_ERROR(wait_until_done([&](const Json&) -> Result<std::string> {
+    const Result<Json> reply = client_.execute_command(command);
+    if (reply) return "";
+    if (!reply.error().message.starts_with(control::kBackupCheckProgress))
+      return std::unexpected(reply.error());
+    return reply.error().message;
+  }));
   KEELKV_RETURN_IF_ERROR(wait_until_done(describe_finalization));
   // The repetition changes nothing, but returns only when every data node uses the new map.
   KEELKV_RETURN_IF_ERROR(start_change({"FINALIZE-UPGRADE"}));

@@ -36,7 +36,7 @@ class ClusterOperations {
   Status confirm_stopped_nodes();
   Status reshard(std::uint32_t shard_count);
   Status rebalance();
-  Status finalize_upgrade();
+  Status finalize_upgrade(bool is_without_backup);
 
  private:
   // Returns what is still pending, or an empty string once nothing is.

@@ -41,6 +41,19 @@ Status begin_finalization(MapEditor& editor, const ClusterView& view) {
   return {};
 }
 
+Status check_backups_are_known(const ClusterMap& map, const ClusterView& view, MonotonicTime now) {
+  constexpr Duration kDetectionTime = 35s;  // A backup connects at least every 30 s.
+  const auto has_detected_backups = [&](const auto& entry) {
+    const NodeView& node = view.get_node(entry.first);
+    return entry.second.role == config::NodeRole::kLog && node.is_reachable &&
+           now - node.change_time >= kDetectionTime;
+  };
+  if (std::ranges::any_of(map.nodes, has_detected_backups)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}, for up to {} s after a restart; --without-backup skips this",
+                    kBackupCheckProgress, kDetectionTime / 1s);
+}
+
 ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView& view) {
   const ClusterVersion version = map.get_required_version();
   bool have_cluster_id = true;

@@ -14,6 +14,11 @@ void set_initial_version(MapEditor& editor, const ClusterView& view);
 // Takes the first step, unless a node is unreachable or a process runs an older release.
 Status begin_finalization(MapEditor& editor, const ClusterView& view);
 
+// A log node knows only the backup processes that have connected since it started. Fails with a
+// message that starts with kBackupCheckProgress until one has been reachable for a whole interval.
+inline constexpr std::string_view kBackupCheckProgress = "waiting for backup processes to connect";
+Status check_backups_are_known(const ClusterMap& map, const ClusterView& view, MonotonicTime now);
+
 // Returns the version that the log nodes are to store. It trails the requirement until each has
 // stored the cluster's ID, because version 3 makes them refuse a directory without one.
 ClusterVersion choose_log_node_version(const ClusterMap& map, const ClusterView& view);

@@ -82,7 +82,7 @@ constexpr std::array kCommands{
     make_keelkv_row("keelkv|init", 3, "shard-count", kAllowUnconfirmed),
     make_keelkv_row("keelkv|reshard", 3, "shard-count"),
     make_keelkv_row("keelkv|rebalance", 2, {}),
-    make_keelkv_row("keelkv|finalize-upgrade", 2, {}),
+    make_keelkv_row("keelkv|finalize-upgrade", -2, "[NOBACKUP]"),
     make_keelkv_row("keelkv|add-node", 4, "name configuration-text"),
     make_keelkv_row("keelkv|remove-node", 3, "name"),
     make_keelkv_row("keelkv|confirm-stopped", 2, {}),

@@ -11,9 +11,6 @@ from regression.log.log_faults import DATA_NODES, LOG_NODES
 from regression.log.previous_release import UpgradedCluster
 from regression.scenario import IS_CONTROL, run_main, wait_until
 
-KNOWN_ISSUE = "a restarted log node forgets the handshakes of outdated peers"
-IS_RACE_DEPENDENT = True  # The backup's next round can precede the finalization.
-
 
 def restart_nodes(cluster, names):
     for name in names:
@@ -31,7 +28,7 @@ def main():
             if not IS_CONTROL:
                 restart_nodes(cluster, LOG_NODES)
             result = cluster.run_cluster("finalize-upgrade", check=False)
-        return result.returncode != 0, f"expected a refusal; got: {result.stdout.strip()}"
+        return "finalizing: backup" in result.stderr, f"expected a refusal; got: {result}"
 
 
 run_main(main)

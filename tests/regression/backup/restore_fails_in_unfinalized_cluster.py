@@ -25,7 +25,9 @@ NODE_NAMES = [f"{role}-{site}1" for role in ("log", "data") for site in "abc"]
 
 def finalize_upgrade(cluster):
     wait_until(
-        lambda: cluster.run_command("finalize-upgrade", check=False)[0] == 0, 60, "the finalization"
+        lambda: cluster.run_command("finalize-upgrade", "--without-backup", check=False)[0] == 0,
+        60,
+        "the finalization",
     )
 
 
