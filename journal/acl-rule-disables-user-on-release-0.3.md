@@ -1,5 +1,7 @@
 # A rule for TOKENSET disabled its user on release 0.3
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 Found by an independent model tester of upgrades.
 
 **Symptom.** Before finalization, `ACL SETUSER operator +tokenset` succeeded, and the user then got `WRONGPASS` on every node of release 0.3.

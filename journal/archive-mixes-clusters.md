@@ -1,5 +1,7 @@
 # An archive mixed the data of two clusters
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 Found by an independent model tester of backup and restore.
 
 ## Symptom

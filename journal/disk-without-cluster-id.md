@@ -1,5 +1,7 @@
 # A disk of an earlier 0.3.0 cluster joined the current one
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 It was the documented rest of [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md), which a model developer then reproduced.
 
 ## Symptom

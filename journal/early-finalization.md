@@ -1,5 +1,7 @@
 # An early finalization made all log nodes refuse their own directories
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 Found by an independent model tester of the operator's tools. The [rule for directories without an ID](disk-without-cluster-id.md) caused it.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # Bug: a gateway and a primary of different releases could not communicate
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 **Found by** a model review of the changes since release 0.3.0, before they were released.
 
 **Symptom.** In a rolling upgrade, the clients of a site address got `CLUSTERDOWN` whenever their gateway and the primary ran different releases.

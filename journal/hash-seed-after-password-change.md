@@ -1,5 +1,7 @@
 # Bug: a password change made scans skip keys
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 **Found by** an independent model tester of the documented limits.
 
 **Symptom.** During the rolling restart after a change of `password_file`, a `SCAN` or `HSCAN` that continued on another copy missed a quarter of the names, without an error.

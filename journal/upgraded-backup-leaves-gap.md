@@ -1,5 +1,7 @@
 # Upgrading the backup process left a gap in the archive
 
+[version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
+
 **Found by** an independent model tester of upgrades, who saw one gap of 8 ms after a shard's removal.
 
 **Symptom.** A shard was removed around the time at which the backup of 0.3.0 was replaced. The times between its last round and the recorded removal were not restorable.
