@@ -1,113 +1,22 @@
 #include "backup/archive.h"
 
-#include <zstd.h>
-
 #include <algorithm>
-#include <charconv>
 #include <mutex>
 
+#include "backup/archive_parity.h"
 #include "backup/archived_snapshot_index.h"
+#include "backup/object_names.h"
 #include "backup/version1_catalog.h"
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "base/injection.h"
 #include "base/logging.h"
-#include "base/parallel.h"
 
 namespace keelkv::backup {
 namespace {
 
-constexpr std::string_view kMagic = "KEELBKUP";
 constexpr const char* kCatalogName = "catalog";
 constexpr const char* kCatalogCopyDirectory = "numbered-catalogs/";
-constexpr std::size_t kFieldDigitCount = 20;
 constexpr std::size_t kSnapshotObjectBytes = 16 * kMiB;
-constexpr std::size_t kConcurrentUploadCount = 4;
-
-enum class Compression : std::uint8_t { kNone, kZstd };
-
-struct Object {
-  std::uint32_t format_version = 0;
-  std::string payload;
-};
-
-Status write_object(ObjectStore& store, const std::string& name, std::string_view payload,
-                    Compression compression) {
-  std::string compressed;
-  if (compression == Compression::kZstd) {
-    compressed.resize(ZSTD_compressBound(payload.size()));
-    compressed.resize(ZSTD_compress(compressed.data(), compressed.size(), payload.data(),
-                                    payload.size(), /*compressionLevel=*/1));
-    payload = compressed;
-  }
-  std::string bytes(kMagic);
-  ByteWriter writer(bytes);
-  writer.write_fixed(kArchiveFormatVersion);
-  writer.write_byte(std::to_underlying(compression));
-  writer.write_bytes(payload);
-  // The name is the seed, so that an object under another name is invalid.
-  writer.write_fixed(compute_checksum(bytes, compute_checksum(name)));
-  return name == kCatalogName ? store.replace_object(name, bytes) : store.put_object(name, bytes);
-}
-
-Result<std::string> decompress(const std::string& name, std::string_view bytes) {
-  const std::uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
-  std::string payload(size <= kGiB ? size : 0, '\0');
-  if (ZSTD_decompress(payload.data(), payload.size(), bytes.data(), bytes.size()) != size ||
-      size != payload.size()) {
-    return make_error(ErrorCode::kCorruption, "archive object {} does not decompress", name);
-  }
-  return payload;
-}
-
-Result<Object> read_object(ObjectStore& store, const std::string& name) {
-  KEELKV_ASSIGN_OR_RETURN(const std::string bytes, store.get_object(name));
-  ByteReader outer(bytes);
-  const std::string_view contents = outer.read_bytes(bytes.size() - sizeof(std::uint64_t));
-  ByteReader reader(contents);
-  if (outer.read_fixed<std::uint64_t>() != compute_checksum(contents, compute_checksum(name)) ||
-      reader.read_bytes(kMagic.size()) != kMagic) {
-    return make_error(ErrorCode::kCorruption, "checksum mismatch in archive object {}", name);
-  }
-  const auto version = reader.read_fixed<std::uint32_t>();
-  if (version == 0 || version > kArchiveFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "archive object {} has format version {}, and this build reads 1 to {}", name,
-                      version, kArchiveFormatVersion);
-  }
-  if (reader.read_byte() != std::to_underlying(Compression::kZstd)) {
-    return Object{version, std::string(reader.get_remaining())};
-  }
-  KEELKV_ASSIGN_OR_RETURN(std::string payload, decompress(name, reader.get_remaining()));
-  return Object{version, std::move(payload)};
-}
-
-Result<std::string> read_payload(ObjectStore& store, const std::string& name) {
-  KEELKV_ASSIGN_OR_RETURN(Object object, read_object(store, name));
-  return std::move(object.payload);
-}
-
-std::string get_directory(ShardId shard, std::string_view kind) {
-  if (shard == kSystemShardId) return fmt::format("shard-system/{}/", kind);
-  return fmt::format("shard-{}/{}/", shard, kind);
-}
-
-// `part` is "index" or the index of an object.
-std::string get_snapshot_name(ShardId shard, const ArchivedSnapshot& snapshot, const auto& part) {
-  return fmt::format("{}{:020}-{:016x}-{}", get_directory(shard, "snapshots"), snapshot.lsn,
-                     snapshot.index_checksum, part);
-}
-
-// Returns the number in field `field_index` of the last component of `name`.
-template <typename Integer>
-std::optional<Integer> parse_name_field(std::string_view name, std::size_t field_index) {
-  const std::size_t offset = name.rfind('/') + 1 + field_index * (kFieldDigitCount + 1);
-  if (offset + kFieldDigitCount > name.size()) return std::nullopt;
-  const char* end = name.data() + offset + kFieldDigitCount;
-  Integer value = 0;
-  if (std::from_chars(name.data() + offset, end, value).ptr != end) return std::nullopt;
-  return value;
-}
 
 std::uint64_t get_copy_number(std::string_view name) {
   return parse_name_field<std::uint64_t>(name, 0).value_or(0);
@@ -140,6 +49,20 @@ Result<bool> adopt_newest_copy(ObjectStore& store, Catalog& catalog) {
     }
   }
   return true;
+}
+
+// Fails with `damage`, which is the catalog's, if no copy is intact.
+Result<Catalog> read_newest_copy(ObjectStore& store, const Error& damage) {
+  KEELKV_ASSIGN_OR_RETURN(const auto names, store.list_objects(kCatalogCopyDirectory));
+  for (auto name = names.rbegin(); name != names.rend(); ++name) {
+    const Result<std::string> payload = read_payload(store, *name);
+    if (payload) {
+      log_warning("using the catalog's copy {}: {}", *name, damage.message);
+      return decode<Catalog>(*payload);
+    }
+    if (!is_damage(payload.error())) return std::unexpected(payload.error());
+  }
+  return std::unexpected(damage);
 }
 
 Result<Catalog> find_newest_catalog(ObjectStore& store, Catalog catalog) {
@@ -188,9 +111,9 @@ Result<ArchivedSnapshotIndex> decode_snapshot_index(const Object& object) {
 // Keeps the most recently read object of each tag.
 class ArchiveDownload final : public log::SnapshotDownload {
  public:
-  ArchiveDownload(ObjectStore& store, ShardId shard, const ArchivedSnapshot& snapshot,
+  ArchiveDownload(ArchiveParity& objects, ShardId shard, const ArchivedSnapshot& snapshot,
                   ArchivedSnapshotIndex archived)
-      : store_(store), shard_(shard), snapshot_(snapshot), archived_(std::move(archived)) {
+      : objects_(objects), shard_(shard), snapshot_(snapshot), archived_(std::move(archived)) {
     for (const auto& section : archived_.index.sections) cache_.try_emplace(section.tag);
   }
 
@@ -203,7 +126,8 @@ class ArchiveDownload final : public log::SnapshotDownload {
     CachedObject& cached = cache_.at(section.tag);
     const std::lock_guard lock(cached.mutex);
     if (cached.name != name) {
-      KEELKV_ASSIGN_OR_RETURN(cached.payload, read_payload(store_, name));
+      KEELKV_ASSIGN_OR_RETURN(Object object, objects_.read_object(shard_, name));
+      cached.payload = std::move(object.payload);
       cached.name = name;
     }
     if (location.offset + section.size_bytes > cached.payload.size()) {
@@ -220,7 +144,7 @@ class ArchiveDownload final : public log::SnapshotDownload {
     std::string payload;
   };
 
-  ObjectStore& store_;
+  ArchiveParity& objects_;
   const ShardId shard_;
   const ArchivedSnapshot snapshot_;
   const ArchivedSnapshotIndex archived_;
@@ -266,11 +190,20 @@ std::vector<std::string> list_object_names(ShardId shard, const ArchivedSnapshot
   return names;
 }
 
+Archive::Archive(std::unique_ptr<ObjectStore> store)
+    : store_(std::move(store)), parity_(std::make_shared<ArchiveParity>(*store_)) {}
+
+void Archive::enable_repairs() { parity_->enable_repairs(); }
+
+std::uint64_t Archive::get_repair_count() const { return parity_->get_repair_count(); }
+
 Result<Catalog> Archive::read_catalog() {
   const Result<Object> object = read_object(*store_, kCatalogName);
   if (!object) {
-    return make_error(object.error().code, "cannot read the archive's catalog: {}",
-                      object.error().message);
+    const Error error{object.error().code,
+                      "cannot read the archive's catalog: " + object.error().message};
+    if (!is_damage(error)) return std::unexpected(error);
+    return read_newest_copy(*store_, error);
   }
   if (object->format_version > 1) {
     KEELKV_ASSIGN_OR_RETURN(Catalog stored, decode<Catalog>(object->payload));
@@ -285,10 +218,8 @@ Result<Catalog> Archive::read_catalog() {
 Status Archive::write_catalog(const Catalog& catalog) {
   Catalog numbered = catalog;
   numbered.copy_number = 0;
-  if (!store_->may_complete_writes_late())
-    return write_object(*store_, kCatalogName, encode(numbered), Compression::kZstd);
-
   // A store may ignore the condition of a write, but no late write changes the contents of a copy.
+  // The copy also replaces a damaged catalog.
   KEELKV_ASSIGN_OR_RETURN(const auto older_names, store_->list_objects(kCatalogCopyDirectory));
   for (const std::string& name : older_names)
     numbered.copy_number = std::max(numbered.copy_number, get_copy_number(name));
@@ -296,8 +227,8 @@ Status Archive::write_catalog(const Catalog& catalog) {
   const std::string payload = encode(numbered);
   const std::string copy_name = fmt::format("{}{:020}-{:016x}", kCatalogCopyDirectory,
                                             numbered.copy_number, compute_checksum(payload));
-  KEELKV_RETURN_IF_ERROR(write_object(*store_, copy_name, payload, Compression::kZstd));
-  KEELKV_RETURN_IF_ERROR(write_object(*store_, kCatalogName, payload, Compression::kZstd));
+  KEELKV_RETURN_IF_ERROR(store_->put_object(copy_name, seal_object(copy_name, payload, Compression::kZstd)));
+  KEELKV_RETURN_IF_ERROR(store_->replace_object(kCatalogName, seal_object(kCatalogName, payload, Compression::kZstd)));
   for (const std::string& name : older_names) {
     // An old copy is harmless, and the next call tries again.
     if (!store_->delete_object(name)) break;
@@ -308,25 +239,17 @@ Status Archive::write_catalog(const Catalog& catalog) {
 Result<bool> Archive::has_shard_objects() { return store_->has_object_with_prefix("shard-"); }
 
 Result<std::vector<LogObject>> Archive::list_log_objects(ShardId shard) {
-  KEELKV_ASSIGN_OR_RETURN(const auto names, store_->list_objects(get_directory(shard, "log")));
-  std::vector<LogObject> objects;
-  for (const std::string& name : names) {
-    LogObject object{parse_name_field<std::uint64_t>(name, 0).value_or(0),
-                     parse_name_field<std::uint64_t>(name, 1).value_or(0)};
-    const auto earliest = parse_name_field<UnixMilliseconds>(name, 2);
-    const auto latest = parse_name_field<UnixMilliseconds>(name, 3);
-    if (earliest && latest) object.window = {*earliest, *latest};
-    if (name == get_object_name(shard, object)) objects.push_back(object);
-  }
-  return objects;
+  return parity_->list_log_objects(shard);
 }
 
 Result<std::string> Archive::read_entries(ShardId shard, const LogObject& object) {
-  return read_payload(*store_, get_object_name(shard, object));
+  KEELKV_ASSIGN_OR_RETURN(Object stored, parity_->read_object(shard, get_object_name(shard, object)));
+  return std::move(stored.payload);
 }
 
 Status Archive::write_entries(ShardId shard, const LogObject& object, std::string_view entries) {
-  return write_object(*store_, get_object_name(shard, object), entries, Compression::kZstd);
+  return parity_->write_log_object(
+      shard, object, seal_object(get_object_name(shard, object), entries, Compression::kZstd));
 }
 
 Result<ArchivedSnapshot> Archive::write_snapshot(
@@ -339,55 +262,49 @@ Result<ArchivedSnapshot> Archive::write_snapshot(
                                   .timestamp = archived.index.description.timestamp,
                                   .index_checksum = compute_checksum(encoded_index),
                                   .object_count = objects.size()};
-  KEELKV_RETURN_IF_ERROR(run_in_parallel(
-      objects.size(), kConcurrentUploadCount, [&](std::size_t object_index) -> Status {
-        if (stop_token.stop_requested()) {
-          return make_error(ErrorCode::kCancelled, "the backup is stopping");
-        }
-        std::string payload;
-        for (const std::size_t section_index : objects[object_index]) {
-          KEELKV_ASSIGN_OR_RETURN(const std::string section, source.read_section(section_index));
-          if (visit_section) visit_section(section);
-          payload += section;
-        }
-        return write_object(*store_, get_snapshot_name(shard, snapshot, object_index), payload,
-                            Compression::kNone);
-      }));
-  KEELKV_RETURN_IF_ERROR(write_object(*store_, get_snapshot_name(shard, snapshot, "index"),
-                                      encoded_index, Compression::kNone));
+  const auto store_object = [&](const std::string& name,
+                                std::optional<std::size_t> object_index) -> Result<std::string> {
+    if (stop_token.stop_requested())
+      return make_error(ErrorCode::kCancelled, "the backup is stopping");
+    std::string bytes = object_index ? "" : encoded_index;
+    for (const std::size_t section_index :
+         object_index ? objects[*object_index] : std::vector<std::size_t>()) {
+      KEELKV_ASSIGN_OR_RETURN(const std::string section, source.read_section(section_index));
+      if (visit_section) visit_section(section);
+      bytes += section;
+    }
+    bytes = seal_object(name, bytes, Compression::kNone);
+    KEELKV_RETURN_IF_ERROR(store_->put_object(name, bytes));
+    return bytes;
+  };
+  KEELKV_RETURN_IF_ERROR(parity_->write_snapshot_parity(shard, snapshot, store_object));
   return snapshot;
 }
 
 Result<std::unique_ptr<log::SnapshotDownload>> Archive::open_snapshot(
     ShardId shard, const ArchivedSnapshot& snapshot) {
   KEELKV_ASSIGN_OR_RETURN(const Object object,
-                          read_object(*store_, get_snapshot_name(shard, snapshot, "index")));
+                          parity_->read_object(shard, get_snapshot_name(shard, snapshot, "index")));
   KEELKV_ASSIGN_OR_RETURN(ArchivedSnapshotIndex archived, decode_snapshot_index(object));
-  return std::make_unique<ArchiveDownload>(*store_, shard, snapshot, std::move(archived));
+  return std::make_unique<ArchiveDownload>(*parity_, shard, snapshot, std::move(archived));
 }
 
 Result<std::vector<std::string>> Archive::list_snapshot_objects(ShardId shard) {
   return store_->list_objects(get_directory(shard, "snapshots"));
 }
 
-Result<std::size_t> Archive::verify_object(const std::string& name) {
-  KEELKV_ASSIGN_OR_RETURN(const std::string payload, read_payload(*store_, name));
-  return payload.size();
+Result<std::size_t> Archive::verify_object(ShardId shard, const std::string& name) {
+  KEELKV_ASSIGN_OR_RETURN(const Object object, parity_->read_object(shard, name));
+  return object.payload.size();
+}
+
+Status Archive::maintain_parity(ShardId shard, const ShardArchive& state,
+                                std::span<const LogObject> log_objects) {
+  return parity_->maintain_parity(shard, state, log_objects);
 }
 
 Status Archive::delete_objects_before(ShardId shard, Lsn lsn) {
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<LogObject> objects, list_log_objects(shard));
-  for (const LogObject& object : objects) {
-    if (object.first_lsn > lsn) break;
-    if (object.last_lsn > lsn && !reach_injection_point("bug_prune_straddling_object")) continue;
-    KEELKV_RETURN_IF_ERROR(store_->delete_object(get_object_name(shard, object)));
-  }
-  KEELKV_ASSIGN_OR_RETURN(const auto names, list_snapshot_objects(shard));
-  for (const std::string& name : names) {
-    if (parse_name_field<std::uint64_t>(name, 0).value_or(lsn) >= lsn) continue;
-    KEELKV_RETURN_IF_ERROR(store_->delete_object(name));
-  }
-  return {};
+  return parity_->delete_objects_before(shard, lsn);
 }
 
 }  // namespace keelkv::backup

@@ -8,12 +8,12 @@
 #include <stop_token>
 
 #include "backup/catalog.h"
-#include "backup/object_store.h"
+#include "backup/object_envelope.h"
 #include "log/snapshot/snapshot_client.h"
 
 namespace keelkv::backup {
 
-inline constexpr std::uint32_t kArchiveFormatVersion = 2;
+class ArchiveParity;
 
 struct LogObject {
   Lsn first_lsn = 0;
@@ -43,10 +43,15 @@ LogCoverage find_coverage(std::span<const LogObject> objects, Lsn base_lsn, Lsn 
 std::string get_object_name(ShardId shard, const LogObject& object);
 std::vector<std::string> list_object_names(ShardId shard, const ArchivedSnapshot& snapshot);
 
-// All calls block and are thread-safe. A damaged object is reported as kCorruption.
+// All calls block and are thread-safe. A missing or damaged object is rebuilt from its parity. If that
+// is impossible, the error satisfies is_damage().
 class Archive {
  public:
-  explicit Archive(std::unique_ptr<ObjectStore> store) : store_(std::move(store)) {}
+  explicit Archive(std::unique_ptr<ObjectStore> store);
+
+  // Only the archive's writer may call this. From then on, a rebuilt object is stored again.
+  void enable_repairs();
+  std::uint64_t get_repair_count() const;
 
   Status reload_credentials() { return store_->reload_credentials(); }
 
@@ -56,7 +61,7 @@ class Archive {
 
   Result<bool> has_shard_objects();
 
-  // Objects can overlap after an interrupted round.
+  // Objects can overlap after an interrupted round. Includes missing ones that can be rebuilt.
   Result<std::vector<LogObject>> list_log_objects(ShardId shard);
   Result<std::string> read_entries(ShardId shard, const LogObject& object);
   Status write_entries(ShardId shard, const LogObject& object, std::string_view entries);
@@ -75,20 +80,19 @@ class Archive {
   Result<std::vector<std::string>> list_snapshot_objects(ShardId shard);
 
   // Reads the object, verifies its checksum, and returns the size of its payload.
-  Result<std::size_t> verify_object(const std::string& name);
+  Result<std::size_t> verify_object(ShardId shard, const std::string& name);
+
+  // Verifies a sample of the shard's parity objects, and writes some of those that are missing, as
+  // for the objects of an earlier release. `log_objects` is the result of list_log_objects().
+  Status maintain_parity(ShardId shard, const ShardArchive& state,
+                         std::span<const LogObject> log_objects);
 
   // Deletes the entries at or below `lsn`, and the snapshots below it.
   Status delete_objects_before(ShardId shard, Lsn lsn);
 
  private:
   std::unique_ptr<ObjectStore> store_;
+  std::shared_ptr<ArchiveParity> parity_;
 };
-
-// Returns whether `error` is a property of the object, which a retry does not change. A bad
-// sector, and a checksum error of the file system, are kIo.
-inline bool is_damage(const Error& error) {
-  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption ||
-         error.code == ErrorCode::kIo;
-}
 
 }  // namespace keelkv::backup

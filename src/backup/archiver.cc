@@ -95,7 +95,9 @@ Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions option
       id_(generate_random_integer()),
       verifier_(archive),
       background_threads_("archive", kBackgroundThreadCount),
-      verification_thread_("verify", 1) {}
+      verification_thread_("verify", 1) {
+  archive_.enable_repairs();
+}
 
 Archiver::~Archiver() {
   stop_source_.request_stop();

@@ -49,6 +49,8 @@ class Archiver {
   // Returns the catalog as it was last written.
   const Catalog& get_catalog() const { return durable_catalog_; }
 
+  std::uint64_t get_repair_count() const { return archive_.get_repair_count(); }
+
   // Returns the cluster's time at the start of the last round that reached two sites, or 0.
   UnixMilliseconds get_round_time() const { return round_time_; }
 

@@ -116,6 +116,9 @@ class ContinuousBackup {
                       gap_count > 0 ? to_seconds(1ms * summary_.ranges.back().earliest) : 0);
     metrics.add_gauge("keelkv_backup_damaged_shards", "Shards with missing or corrupt objects.",
                       static_cast<double>(summary_.damaged_shard_count));
+    metrics.add_counter("keelkv_backup_repaired_objects_total",
+                        "Objects that were replaced from their parity.",
+                        static_cast<double>(archiver_.get_repair_count()));
     return metrics.render_text();
   }
 

@@ -4,6 +4,7 @@
 #include "backup/archive.pb.h"
 #include "backup/archived_snapshot_index.h"
 #include "backup/catalog.h"
+#include "backup/parity_group.h"
 #include "log/protobuf_mappings.h"
 
 namespace keelkv {
@@ -26,7 +27,9 @@ KEELKV_MAP_STRUCT(log::SnapshotIndex, ArchivedSnapshotIndex::Index, description,
 KEELKV_MAP_STRUCT(backup::SectionLocation, ArchivedSnapshotIndex::SectionLocation, object_index,
                   offset);
 KEELKV_MAP_STRUCT(backup::ArchivedSnapshotIndex, ArchivedSnapshotIndex, index, locations);
+KEELKV_MAP_STRUCT(backup::ParityMember, ParityMember, name, size_bytes);
 
+template struct ProtobufCodec<backup::ParityMember>;
 template struct ProtobufCodec<backup::ArchivedSnapshotIndex>;
 template struct ProtobufCodec<backup::Catalog>;
 

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/injection.h"
+#include "base/logging.h"
 #include "base/parallel.h"
 
 namespace keelkv::backup {
@@ -85,7 +86,15 @@ Result<Verifier::Turn> Verifier::Turn::list_objects(Archive& archive, ShardId sh
              turn.intact_log_names);
   }
   for (const ArchivedSnapshot& snapshot : state.snapshots) {
+    bool is_lost = false;
     for (std::string& name : list_object_names(shard, snapshot)) {
+      if (!is_lost && !std::ranges::binary_search(turn.snapshot_names, name)) {
+        const Result<std::size_t> rebuilt = archive.verify_object(shard, name);
+        if (!rebuilt && !is_damage(rebuilt.error())) return std::unexpected(rebuilt.error());
+        is_lost = !rebuilt;
+        if (rebuilt)
+          turn.snapshot_names.insert(std::ranges::lower_bound(turn.snapshot_names, name), name);
+      }
       add_name(std::move(name), state.damage.snapshot_lsns.contains(snapshot.lsn),
                turn.intact_snapshot_names);
     }
@@ -98,12 +107,12 @@ Result<std::size_t> Verifier::Turn::read_next_object(Archive& archive) {
   std::deque<std::string>& names = was_damaged ? damaged_names : sampled_names;
   const std::string name = std::move(names.front());
   names.pop_front();
-  Result<std::size_t> size = archive.verify_object(name);
+  Result<std::size_t> size = archive.verify_object(shard, name);
   if (size) return size;
   // A refusal concerns only this object if the credentials still give access to the catalog.
   const bool is_damaged =
       is_damage(size.error()) || (size.error().code == ErrorCode::kPermissionDenied &&
-                                  archive.read_catalog() && !archive.verify_object(name));
+                                  archive.read_catalog() && !archive.verify_object(shard, name));
   if (is_damaged || was_damaged) {
     std::erase(snapshot_names, name);
     std::erase_if(log_objects,
@@ -161,6 +170,9 @@ Result<std::optional<Verifier::Report>> Verifier::run_step(const Catalog& catalo
 
 Result<Verifier::Turn> Verifier::start_turn(const Catalog& catalog, ShardId shard) {
   KEELKV_ASSIGN_OR_RETURN(Turn turn, Turn::list_objects(archive_, shard, catalog.shards.at(shard)));
+  // The verification must go on while the store refuses writes.
+  if (const Status status = archive_.maintain_parity(shard, turn.state, turn.log_objects); !status)
+    log_warning("shard {}: cannot complete the parity: {}", shard, status.error().message);
   std::size_t log_count = turn.intact_log_names.size();
   std::size_t snapshot_count = turn.intact_snapshot_names.size();
   const std::size_t sample_count =

@@ -13,7 +13,8 @@ namespace keelkv::backup {
 Result<Catalog> read_verified_catalog(Archive& archive);
 
 // Verifies the shards in turn, in steps of bounded cost. A shard's turn lists all of its objects,
-// and reads those that were damaged and a share of the others, which rotates. Not thread-safe.
+// and reads those that were damaged and a share of the others, which rotates. It also adds
+// missing parity. Not thread-safe.
 class Verifier {
  public:
   struct Report {

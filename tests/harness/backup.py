@@ -109,3 +109,9 @@ def count_keys(cluster: LocalCluster) -> int:
         with cluster.connect_to_primary(shard["id"]) as connection:
             count += connection.execute("DBSIZE")
     return count
+
+
+def delete_parity(directory: Path) -> None:
+    """Leaves each object of a directory archive without a second copy."""
+    for path in directory.glob("shard-*/parity-*/*"):
+        path.unlink()

@@ -12,6 +12,7 @@ import pytest
 from harness import ReplyError, run_keelkv, wait_until
 from harness.backup import (
     count_keys,
+    delete_parity,
     format_time,
     make_backup_arguments,
     read_restorable_range,
@@ -211,6 +212,7 @@ def test_unusable_requests_are_refused_and_change_nothing(start_cluster, directo
     log_object = min(directory_archive[1].glob("shard-0/log/*"))
     original = log_object.read_bytes()
     log_object.write_bytes(original[:-1])
+    delete_parity(directory_archive[1])
     assert "checksum mismatch" in restore_archive(directory_archive, target, check=False).stderr
     assert count_keys(target) == 0
 

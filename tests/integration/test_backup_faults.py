@@ -12,6 +12,7 @@ from harness import REPOSITORY_ROOT, run_keelkv, wait_until
 from harness.backup import (
     count_archived_keys,
     count_keys,
+    delete_parity,
     format_time,
     make_backup_arguments,
     read_restorable_range,
@@ -248,27 +249,54 @@ def test_moved_archive_is_reported_and_continued_once_it_is_back(cluster, direct
     assert count_archived_keys(archive) == 40
 
 
+def damage_object(path, is_deleted):
+    if is_deleted:
+        path.unlink()
+    else:
+        path.write_bytes(path.read_bytes()[::-1])
+
+
 @pytest.mark.parametrize("is_deleted", [True, False], ids=["deleted", "corrupt"])
-def test_damaged_log_object_is_reported_until_it_is_repaired(
+def test_damaged_objects_are_repaired_from_their_parity(cluster, directory, archive, is_deleted):
+    write_keys(cluster, "first")
+    cluster.run_cluster("snapshot")
+    with run_backup(cluster, archive):
+        write_keys(cluster, "second")
+        wait_until_archived(archive)
+    paths = [min(directory.glob(f"shard-0/{kind}/*")) for kind in ("log", "snapshots")]
+    contents = [path.read_bytes() for path in paths]
+    for path in [*paths, directory / "catalog"]:
+        damage_object(path, is_deleted)
+    run_tool("backup", "status", *archive)
+    assert count_archived_keys(archive) == 40
+
+    with run_backup(cluster, archive) as backup:
+        wait_until(lambda: backup.read_metric("repaired_objects_total") >= 2, "both are repaired")
+        assert not backup.read_metric("failing")
+    assert [path.read_bytes() for path in paths] == contents
+
+
+@pytest.mark.parametrize("is_deleted", [True, False], ids=["deleted", "corrupt"])
+def test_log_object_without_a_copy_is_reported_until_it_is_put_back(
     cluster, directory, archive, is_deleted
 ):
-    with run_backup(cluster, archive) as backup:
-        write_keys(cluster, "key")
-        wait_until_archived(archive)
-        path = min(directory.glob("shard-0/log/*"))
-        contents = path.read_bytes()
-        if is_deleted:
-            path.unlink()
-        else:
-            path.write_bytes(contents[::-1])
-        wait_until(lambda: backup.read_metric("failing"), "the backup fails")
-        assert "missing or corrupt" in run_tool("backup", "status", *archive, check=False).stderr
-        assert "missing or corrupt" in run_tool("restore", *archive, "--check", check=False).stderr
+    write_keys(cluster, "key")
+    run_backup_once(cluster, archive)
+    path = min(directory.glob("shard-0/log/*"))
+    contents = path.read_bytes()
+    damage_object(path, is_deleted)
+    delete_parity(directory)
+    assert "missing or corrupt" in run_tool(
+        *make_backup_arguments(cluster, archive), "--once", check=False
+    ).stderr
+    assert "missing or corrupt" in run_tool("restore", *archive, "--check", check=False).stderr
 
-        cluster.run_cluster("snapshot")
+    with run_backup(cluster, archive) as backup:
+        # The backup requests the snapshot that this needs.
         wait_until_archived(archive)
         assert count_archived_keys(archive) == 20
-        assert backup.read_metric("damaged_shards") == 1
+        assert "missing or corrupt" in run_tool("backup", "status", *archive, check=False).stderr
+        wait_until(lambda: backup.read_metric("damaged_shards") == 1, "a metric shows the damage")
 
         path.write_bytes(contents)
         wait_until(lambda: backup.read_metric("damaged_shards") == 0, "the damage is gone")
@@ -277,10 +305,11 @@ def test_damaged_log_object_is_reported_until_it_is_repaired(
 def test_damaged_snapshot_is_copied_again(cluster, directory, archive):
     write_keys(cluster, "key")
     cluster.run_cluster("snapshot")
+    run_backup_once(cluster, archive)
+    path = min(directory.glob("shard-0/snapshots/*"))
+    path.unlink()
+    delete_parity(directory)
     with run_backup(cluster, archive):
-        wait_until_archived(archive)
-        path = min(directory.glob("shard-0/snapshots/*"))
-        path.unlink()
         wait_until(path.exists, "the object is written again")
         wait_until_archived(archive)
     assert count_archived_keys(archive) == 20

@@ -101,6 +101,10 @@ class Archive:
         contents[len(contents) // 2] ^= 1
         path.write_bytes(contents)
 
+    def delete_parity(self):
+        for path in self.directory.glob("shard-*/parity-*"):
+            shutil.rmtree(path)
+
     def run_backup_once(self, *options, check=True):
         return run_keelkv(
             *self.backup_arguments, "--once", *options, check=check, env=self.environment

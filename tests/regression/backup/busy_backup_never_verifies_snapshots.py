@@ -65,7 +65,7 @@ def main():
         round_count = len(list((archive.directory / "shard-0" / "log").iterdir()))
         check = run_keelkv("restore", *archive.options, "--check", check=False)
     return (
-        bool(is_detected) or check.returncode == 0,
+        bool(is_detected) and check.returncode == 0,
         (
             f"expected a report or a new copy; got {'one' if is_detected else 'none'} after"
             f" {round_count} rounds with writes, and exit status {check.returncode} of restore"

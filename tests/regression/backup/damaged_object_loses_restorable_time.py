@@ -8,8 +8,6 @@
 from regression.backup.backup_helpers import Archive, call_checked, create_router
 from regression.scenario import IS_CONTROL, Cluster, SetupError, run_main
 
-KNOWN_ISSUE = "an archive stores each object once"
-
 
 def main():
     with Cluster(1) as cluster, Archive(cluster) as archive:

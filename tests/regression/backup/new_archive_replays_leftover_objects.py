@@ -27,6 +27,7 @@ def main():
         old_archive.run_backup_once()
         for path in old_archive.directory.glob("catalog*"):
             path.unlink()
+        shutil.rmtree(old_archive.directory / "numbered-catalogs")
         if IS_CONTROL:
             shutil.rmtree(old_archive.directory)
         write_keys(cluster, "new", 100)

@@ -20,8 +20,13 @@ def main():
             call_checked(router, "SET", f"key:{index}", index)
         with archive.run_backup():
             archive.wait_until_archived()
-            path = archive.find_first_log_object()
-            moved_path = path.rename(archive.directory / "moved-object")
+        path = archive.find_first_log_object()
+        moved_path = path.rename(archive.directory / "moved-object")
+        archive.delete_parity()
+        # The backup would request a snapshot, and then no longer need the object.
+        for site in "abc":
+            cluster.run_local("kill", f"data-{site}1")
+        with archive.run_backup():
             time.sleep(3)
             if IS_CONTROL:
                 moved_path.rename(path)

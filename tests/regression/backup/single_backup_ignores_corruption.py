@@ -21,6 +21,7 @@ def main():
         archive.run_backup_once()
         if not IS_CONTROL:
             archive.corrupt_first_log_object()
+            archive.delete_parity()
         exit_codes = []
         for index in range(3):
             call_checked(router, "SET", f"key:{index}", index)

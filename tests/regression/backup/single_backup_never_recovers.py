@@ -18,6 +18,7 @@ def main():
         call_checked(router, "SET", "first", 1)
         archive.run_backup_once()
         archive.find_first_log_object().unlink()
+        archive.delete_parity()
         call_checked(router, "SET", "second", 2)
         run_keelkv("cluster", "snapshot", "--address", cluster.address)
         exit_codes = []

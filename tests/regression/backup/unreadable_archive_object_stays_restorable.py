@@ -26,6 +26,8 @@ def main():
         client.call("SET", "second", "value")
         run_keelkv(*make_backup_arguments(cluster, archive), "--once")
         log_object = max(archive.glob("shard-0/log/*")).resolve()
+        for path in archive.glob("shard-0/parity-log/*"):
+            path.unlink()
         environment = make_shim_environment(
             cluster.directory, UNREADABLE_PATH="absent" if IS_CONTROL else log_object
         )

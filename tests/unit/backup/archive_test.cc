@@ -8,6 +8,8 @@
 #include "backup/replay_plan.h"
 #include "backup/s3_credentials.h"
 #include "backup/timestamps.h"
+#include "backup/verifier.h"
+#include "base/logging.h"
 #include "io/http_server.h"
 #include "unit/backup/memory_store.h"
 
@@ -78,6 +80,7 @@ TEST_F(ArchiveTest, OverlappingObjectsOfAnInterruptedRoundReplayOnce) {
 TEST_F(ArchiveTest, CorruptObjectIsSkippedIfAnotherHoldsItsEntries) {
   write_entries(1, 2);
   write_entries(1, 3);
+  bucket_.delete_parity();
   bucket_.objects.begin()->second.clear();
   EXPECT_THAT(replay(35).value(), ElementsAre(1, 2, 3));
 }
@@ -101,6 +104,12 @@ TEST_F(ArchiveTest, PruningKeepsTheObjectThatContinuesTheSnapshot) {
   add_snapshot(3, 36);
   expire_before(catalog_, 36);
   ASSERT_TRUE(archive_.delete_objects_before(kShard, get_shard().pruned_lsn));
+  EXPECT_EQ(bucket_.objects.size(), 2U);
+  bucket_.objects.erase(bucket_.objects.begin());
+  EXPECT_THAT(replay(55).value(), ElementsAre(4, 5)) << "the object has lost its parity";
+  archive_.enable_repairs();
+  ASSERT_TRUE(replay(55));
+  bucket_.delete_parity();
   EXPECT_EQ(bucket_.objects.size(), 1U);
   EXPECT_THAT(replay(55).value(), ElementsAre(4, 5));
   EXPECT_EQ(replay(25).error().code, ErrorCode::kNotFound);
@@ -108,6 +117,7 @@ TEST_F(ArchiveTest, PruningKeepsTheObjectThatContinuesTheSnapshot) {
 
 TEST_F(ArchiveTest, EveryBitFlipAndTruncationOfAnObjectIsDetected) {
   write_entries(1, 2);
+  bucket_.delete_parity();
   std::string& bytes = bucket_.objects.begin()->second;
   const std::string original = bytes;
   for (std::size_t offset = 0; offset < original.size(); ++offset) {
@@ -117,6 +127,97 @@ TEST_F(ArchiveTest, EveryBitFlipAndTruncationOfAnObjectIsDetected) {
     bytes.resize(offset);
     EXPECT_EQ(replay(25).error().code, ErrorCode::kCorruption);
   }
+}
+
+// Each section has its own tag, and therefore its own object.
+class FakeSnapshot final : public log::SnapshotDownload {
+ public:
+  explicit FakeSnapshot(std::size_t section_count) {
+    for (std::size_t index = 0; index < section_count; ++index)
+      index_.sections.push_back({.tag = index, .size_bytes = make_section(index).size()});
+  }
+
+  static std::string make_section(std::size_t index) { return fmt::format("{:>{}}", index, index); }
+  const log::SnapshotIndex& get_index() const override { return index_; }
+  Result<std::string> read_section(std::size_t index) override { return make_section(index); }
+
+ private:
+  log::SnapshotIndex index_;
+};
+
+class ArchiveParityTest : public ArchiveTest {
+ protected:
+  static constexpr std::size_t kObjectCount = 40;
+
+  void SetUp() override {
+    set_log_level(LogLevel::kError);
+    for (Lsn lsn = 1; lsn <= kObjectCount; ++lsn) write_entries(lsn, lsn);
+    FakeSnapshot source(kObjectCount);
+    get_shard().snapshots = {archive_.write_snapshot(kShard, source, {}).value()};
+    ASSERT_TRUE(archive_.write_catalog(catalog_));
+  }
+
+  Status read_everything() {
+    KEELKV_ASSIGN_OR_RETURN(const Catalog catalog, read_verified_catalog(archive_));
+    KEELKV_RETURN_IF_ERROR(check_no_damage(catalog));
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<Lsn> lsns, replay(catalog.complete_until));
+    EXPECT_EQ(lsns.size(), kObjectCount);
+    KEELKV_ASSIGN_OR_RETURN(const auto snapshot,
+                            archive_.open_snapshot(kShard, get_shard().snapshots.front()));
+    for (std::size_t index = 0; index < kObjectCount; ++index) {
+      KEELKV_ASSIGN_OR_RETURN(const std::string section, snapshot->read_section(index));
+      EXPECT_EQ(section, FakeSnapshot::make_section(index));
+    }
+    return {};
+  }
+
+  void expect_any_object_is_dispensable() {
+    for (const auto& [name, bytes] : std::map(bucket_.objects)) {
+      bucket_.objects.erase(name);
+      EXPECT_TRUE(read_everything()) << "without " << name;
+      EXPECT_FALSE(bucket_.objects.contains(name)) << "a reader has written " << name;
+      bucket_.objects[name] = bytes.substr(1);
+      EXPECT_TRUE(read_everything()) << "with a corrupt " << name;
+      bucket_.objects[name] = bytes;
+    }
+  }
+
+  void run_verifier() {
+    Verifier verifier(archive_);
+    for (int step = 0; step < 60; ++step) {
+      ++get_shard().spans.back().complete_until;
+      ASSERT_TRUE(verifier.run_step(catalog_));
+    }
+  }
+};
+
+TEST_F(ArchiveParityTest, AnyOneObjectMayBeMissingOrCorrupt) {
+  // There are three parity objects of each kind, a snapshot index, and two catalogs.
+  EXPECT_EQ(bucket_.objects.size(), 2 * kObjectCount + 9);
+  expect_any_object_is_dispensable();
+}
+
+TEST_F(ArchiveParityTest, VerifierReplacesAnyDamagedObject) {
+  archive_.enable_repairs();
+  for (const auto& [name, bytes] : std::map(bucket_.objects)) {
+    if (!name.starts_with("shard-")) continue;
+    bucket_.objects[name].pop_back();
+    run_verifier();
+    // The members of a snapshot's parity are in the order of their threads.
+    EXPECT_TRUE(read_object(*std::make_unique<MemoryStore>(bucket_), name)) << name;
+  }
+}
+
+TEST_F(ArchiveParityTest, VerifierAddsParityToAnArchiveOfAnEarlierRelease) {
+  bucket_.delete_parity();
+  run_verifier();
+  expect_any_object_is_dispensable();
+}
+
+TEST_F(ArchiveParityTest, TwoLostObjectsOfOneGroupAreReported) {
+  const auto first = bucket_.objects.lower_bound("shard-3/log/");
+  bucket_.objects.erase(first, std::next(first, 2));
+  EXPECT_THAT(read_everything().error().message, HasSubstr("lsn 1 to 2 of shard 3"));
 }
 
 TEST(TimestampTest, NeedsATimeZone) {

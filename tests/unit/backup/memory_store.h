@@ -15,7 +15,11 @@ struct MemoryBucket {
   // threads.
   std::uint64_t failure_percent = 0;
   std::uint64_t failure_seed = 0;
-  bool refuses_new_objects = false;
+  bool refuses_shard_objects = false;
+
+  void delete_parity() {
+    std::erase_if(objects, [](const auto& item) { return item.first.contains("/parity-"); });
+  }
 };
 
 class MemoryStore final : public ObjectStore {
@@ -25,7 +29,7 @@ class MemoryStore final : public ObjectStore {
   // Half of the failed writes take effect, as when only the reply is lost.
   Status put_object(const std::string& name, std::string_view bytes) override {
     const std::lock_guard lock(bucket_.mutex);
-    if (bucket_.refuses_new_objects && !bucket_.objects.contains(name))
+    if (bucket_.refuses_shard_objects && name.starts_with("shard-"))
       return make_error(ErrorCode::kNoSpace, "no space for {}", name);
     const Status status = inject_failure(name);
     if (status || hash_name(name) / 100 % 2 == 0) bucket_.objects[name] = bytes;

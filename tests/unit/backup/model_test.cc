@@ -98,16 +98,24 @@ class CheckedBackup {
     return check_restore(std::clamp(cluster_.get_move_times().back(), earliest, latest));
   }
 
-  // Damages an object, and puts it back after the archiver has had time to notice.
+  // Damages an object, which must cost no time. Then damages it together with all parity, and puts
+  // it back after the archiver has had time to notice.
   Status check_damage_detection() {
     if (bucket_.objects.empty()) return {};
     const auto [name, bytes] = random_.draw_element(bucket_.objects);
-    if (name == "catalog") return {};
-    if (random_.draw_chance(50)) {
-      bucket_.objects.erase(name);
-    } else {
+    const bool is_deleted = random_.draw_chance(50);
+    const auto damage_object = [&] {
+      bucket_.objects[name] = bytes;
       bucket_.objects[name][bytes.size() / 2] ^= 1;
-    }
+      if (is_deleted) bucket_.objects.erase(name);
+    };
+    damage_object();
+    KEELKV_RETURN_IF_ERROR(check_claims());
+    if (!ranges_.empty()) KEELKV_RETURN_IF_ERROR(check_restore(ranges_.back().latest));
+    bucket_.objects[name] = bytes;
+    if (!name.starts_with("shard-") || name.contains("/parity-")) return {};
+    damage_object();
+    bucket_.delete_parity();
     run_full_verification();
     for (const TimeRange& range : list_restorable_ranges(archiver_->get_catalog())) {
       for (const UnixMilliseconds time : {range.earliest, range.latest}) {
@@ -354,11 +362,11 @@ TEST(ArchiverTest, RemovedShardIsHeldWhileItsUploadsFail) {
     cluster.move_slots();
     cluster.write_key();
   }
-  bucket.refuses_new_objects = true;
+  bucket.refuses_shard_objects = true;
   cluster.remove_shard();
   for (int round = 0; round < 10; ++round) EXPECT_FALSE(run_round());
   cluster.take_snapshot();
-  bucket.refuses_new_objects = false;
+  bucket.refuses_shard_objects = false;
   ASSERT_TRUE(run_round());
   EXPECT_EQ(list_restorable_ranges(archiver.get_catalog()).size(), 1U);
 }

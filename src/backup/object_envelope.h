@@ -1,0 +1,32 @@
+// Every object of an archive has an envelope with a format version and a checksum.
+#pragma once
+
+#include "backup/object_store.h"
+
+namespace keelkv::backup {
+
+inline constexpr std::uint32_t kArchiveFormatVersion = 2;
+
+enum class Compression : std::uint8_t { kNone, kZstd };
+
+struct Object {
+  std::uint32_t format_version = 0;
+  std::string payload;
+};
+
+// Returns the bytes to store under `name`.
+std::string seal_object(const std::string& name, std::string_view payload, Compression compression);
+// Fails with kCorruption unless `bytes` were sealed for `name`.
+Result<Object> open_object(const std::string& name, std::string_view bytes);
+
+Result<Object> read_object(ObjectStore& store, const std::string& name);
+Result<std::string> read_payload(ObjectStore& store, const std::string& name);
+
+// Returns whether `error` is a property of the object, which a retry does not change. A bad
+// sector, and a checksum error of the file system, are kIo.
+inline bool is_damage(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption ||
+         error.code == ErrorCode::kIo;
+}
+
+}  // namespace keelkv::backup
