@@ -6,15 +6,14 @@
 #include <set>
 
 #include "backup/key_selector.h"
-#include "store/effects.h"
+#include "shard/change_reader.h"
 
 namespace keelkv::backup {
 
 // Gets the name and the deadline of an idempotency token.
 using TokenVisitor = std::function<void(std::string_view, UnixMilliseconds)>;
 
-// Finds the flushes and the changes of selected keys in consecutive log records of one shard. A
-// slot move copies and deletes keys only in slots that are not served, so those are ignored.
+// Describes the flushes and the changes of selected keys that a shard::ChangeReader finds.
 class ChangeDecoder {
  public:
   // Without `selector`, it finds only flushes. The first record must not be inside a record group.
@@ -25,7 +24,7 @@ class ChangeDecoder {
       : selector_(std::move(selector)),
         report_key_(std::move(report_key)),
         report_token_(std::move(report_token)),
-        served_slots_(served_slots) {}
+        reader_(served_slots) {}
 
   // Returns a description of each flush and of each key that `record` changes.
   Result<std::vector<std::string>> decode_record(std::string_view record);
@@ -37,9 +36,8 @@ class ChangeDecoder {
   };
 
   bool is_selected(store::TableId table, std::string_view name) const;
-  Status decode_effects(std::string_view effects);
-  Status decode_group_record(std::string_view record);
-  Status decode_fragment(std::string_view record);
+  void add_record_effect(const store::KeyedEffect& change);
+  void add_fragment_effect(const store::KeyedEffect& change);
   void add_effect(std::string_view name, std::string_view description);
   void add_flush(const store::effect::ClearTables& flush);
   void finish_key_changes();
@@ -47,12 +45,11 @@ class ChangeDecoder {
   const std::optional<KeySelector> selector_;
   const std::function<void(std::string_view)> report_key_;
   const TokenVisitor report_token_;
-  SlotSet served_slots_;
+  shard::ChangeReader reader_;
   std::vector<std::string> descriptions_;
   std::map<std::string, KeyChange> key_changes_;
-  // These are the selected keys that the open group has locked, and those that it has changed.
-  std::set<std::string, std::less<>> locked_keys_;
-  std::set<std::string> group_changed_keys_;
+  // These are the selected keys that the open group has locked.
+  std::set<std::string, std::less<>> unreported_locked_keys_;
 };
 
 }  // namespace keelkv::backup

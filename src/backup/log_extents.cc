@@ -105,76 +105,31 @@ Status remove_other_clusters(std::vector<NodeQuery>& queries, std::string_view c
                     cluster_id, other_id);
 }
 
-log::Position get_end_position(const MemberExtent& member) {
-  return {member.extent.last_epoch, member.extent.last_lsn};
-}
-
 }  // namespace
 
-// The member with the highest position has every committed entry. A longer log of an older epoch
-// ends with entries that will be truncated.
-std::optional<Lsn> LogExtents::find_acknowledged_bound() const {
-  std::set<std::string_view> sites;
-  for (const MemberExtent& member : members) sites.insert(member.node.site);
-  if (sites.size() < log::kQuorumSize) return std::nullopt;
-  return std::ranges::max_element(members, {}, get_end_position)->extent.last_lsn;
-}
-
-bool LogExtents::may_contain(log::Position position) const {
-  const std::optional<Lsn> bound = find_acknowledged_bound();
-  if (!bound || *bound > position.lsn) return true;
-  const log::Position end =
-      get_end_position(*std::ranges::max_element(members, {}, get_end_position));
-  return *bound == position.lsn && (end.epoch == 0 || end.lsn != *bound || end == position);
-}
-
-void LogExtents::adopt_nonvoting_members() {
-  if (find_acknowledged_bound()) return;
+void adopt_nonvoting_members(LogExtents& extents) {
+  if (extents.find_acknowledged_bound()) return;
   std::set<std::string_view> sites;
   Epoch latest_epoch = 0;
-  for (const std::vector<MemberExtent>* group : {&members, &nonvoting_members}) {
+  for (const std::vector<MemberExtent>* group : {&extents.members, &extents.nonvoting_members}) {
     for (const MemberExtent& member : *group) {
       sites.insert(member.node.site);
       latest_epoch = std::max(latest_epoch, member.extent.last_epoch);
     }
   }
   if (sites.size() < log::kMemberCount || latest_epoch == 0) return;
-  for (const MemberExtent& member : nonvoting_members) {
-    if (member.extent.last_epoch == latest_epoch) members.push_back(member);
+  for (const MemberExtent& member : extents.nonvoting_members) {
+    if (member.extent.last_epoch == latest_epoch) extents.members.push_back(member);
   }
 }
 
-void LogExtents::adopt_latest_log() {
-  if (!find_acknowledged_bound()) return;
-  log::LogExtent& latest = std::ranges::max_element(members, {}, get_end_position)->extent;
+void adopt_latest_log(LogExtents& extents) {
+  if (!extents.find_acknowledged_bound()) return;
+  log::LogExtent& latest = std::ranges::max_element(extents.members, {}, &MemberExtent::get_end)->extent;
   latest.commit_lsn = latest.last_lsn;
-  for (MemberExtent& member : members) {
+  for (MemberExtent& member : extents.members) {
     member.extent.last_lsn = std::min(member.extent.last_lsn, latest.last_lsn);
   }
-}
-
-bool LogExtents::is_trimmed(Lsn lsn) const {
-  return !members.empty() && std::ranges::all_of(members, [lsn](const MemberExtent& member) {
-    return member.extent.trim_lsn >= lsn;
-  });
-}
-
-Lsn LogExtents::get_commit_lsn() const {
-  Lsn lsn = 0;
-  for (const MemberExtent& member : members) lsn = std::max(lsn, member.extent.commit_lsn);
-  return lsn;
-}
-
-log::Position LogExtents::get_snapshot_position() const {
-  log::Position position;
-  for (const MemberExtent& member : members) position = std::max(position, member.extent.snapshot);
-  return position;
-}
-
-std::vector<io::PeerAddress> LogExtents::list_nodes() const {
-  std::vector<io::PeerAddress> nodes(members.size());
-  std::ranges::transform(members, nodes.begin(), &MemberExtent::node);
-  return nodes;
 }
 
 Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
@@ -233,47 +188,6 @@ void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
     std::ignore = query.connection->hold_trimming(hold);
     return Status();
   });
-}
-
-CommittedReader::CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents,
-                                 log::Position position)
-    : nodes_(nodes),
-      shard_(shard),
-      members_(extents.members),
-      commit_lsn_(extents.get_commit_lsn()),
-      position_(position),
-      member_index_(shard % std::max<std::size_t>(members_.size(), 1)) {}
-
-Result<std::string> CommittedReader::read_entries() {
-  std::string failures;
-  for (std::size_t attempt = 0; attempt < members_.size(); ++attempt) {
-    Result<std::string> entries = read_from_member(members_[member_index_]);
-    if (entries) return entries;
-    failures.append("; ").append(entries.error().message);
-    member_index_ = (member_index_ + 1) % members_.size();
-    connection_.reset();
-  }
-  return make_error(ErrorCode::kUnavailable, "no member continues the log after lsn {}{}",
-                    position_.lsn, failures);
-}
-
-Result<std::string> CommittedReader::read_from_member(const MemberExtent& member) {
-  if (!connection_) connection_ = nodes_.open_connection(member.node);
-  // Above its own commit LSN, a member may hold entries that will be truncated.
-  KEELKV_ASSIGN_OR_RETURN(std::string entries,
-                          connection_->read_entries({shard_, position_, member.extent.commit_lsn}));
-  log::Position position = position_;
-  std::string_view remaining = entries;
-  do {
-    const std::optional<log::EntryView> entry = log::take_verified_entry(remaining);
-    if (!entry || entry->header.first_lsn != position.lsn + 1) {
-      return make_error(ErrorCode::kCorruption, "node {:?} sent a bad entry after lsn {}",
-                        member.node.node, position.lsn);
-    }
-    position = entry->get_end();
-  } while (!remaining.empty());
-  position_ = position;
-  return entries;
 }
 
 }  // namespace keelkv::backup

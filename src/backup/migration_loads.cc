@@ -5,9 +5,7 @@
 
 #include "commands/incomplete_slot.h"
 #include "log/protocol/entry_time.h"
-#include "shard/divergence_monitor.h"
-#include "shard/receipt.h"
-#include "shard/record_type.h"
+#include "shard/record.h"
 #include "store/effects.h"
 #include "store/migrating_slots.h"
 
@@ -18,11 +16,10 @@ void track_migration_loads(std::string_view entries, TimeRange window, ShardArch
   while (const auto entry = log::take_verified_entry(entries)) {
     bool has_changed = false;
     entry->for_each_record([&](Lsn /*lsn*/, std::string_view record) {
-      record = shard::strip_forwarding_data(record);
+      const shard::DecodedRecord decoded = shard::decode_record(record);
       // A block that changes an origin has no commands, so it never runs as a record group.
-      if (record.empty() || shard::is_group_record(record) || shard::is_digest_record(record))
-        return;
-      has_changed |= update_loading_slots(record, slots);
+      if (const auto* body = decoded.find_body<shard::EffectsRecord>())
+        has_changed |= update_loading_slots(body->effects, slots);
     });
     if (!has_changed) continue;
     const UnixMilliseconds time = std::min(log::get_entry_time(entry->header), window.latest);

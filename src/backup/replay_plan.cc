@@ -8,8 +8,7 @@
 #include "base/logging.h"
 #include "base/parallel.h"
 #include "log/protocol/entry_time.h"
-#include "shard/divergence_monitor.h"
-#include "shard/receipt.h"
+#include "shard/record.h"
 
 namespace keelkv::backup {
 namespace {
@@ -63,8 +62,7 @@ Status check_coverage(ShardId shard, const LogCoverage& coverage) {
 bool contains_write(const log::EntryView& entry) {
   bool has_write = false;
   entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
-    record = shard::strip_forwarding_data(record);
-    has_write |= !record.empty() && !shard::is_digest_record(record);
+    has_write |= shard::decode_record(record).is_write();
   });
   return has_write;
 }

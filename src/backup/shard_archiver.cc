@@ -45,8 +45,8 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
   // its last slots before `removal_time`, so the uncommitted entries after that change no key.
   if (state.removal_time && *state.removal_time <= cluster.start_time &&
       !reach_injection_point("bug_wait_for_commits_of_removed_shard")) {
-    extents.adopt_nonvoting_members();
-    extents.adopt_latest_log();
+    adopt_nonvoting_members(extents);
+    adopt_latest_log(extents);
   }
   if (extents.members.empty()) return make_error(ErrorCode::kUnavailable, "no member answers");
   const Lsn archived_lsn = state.spans.back().end.lsn;

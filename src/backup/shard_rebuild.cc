@@ -2,7 +2,7 @@
 
 #include "base/logging.h"
 #include "shard/divergence_monitor.h"
-#include "shard/receipt.h"
+#include "shard/record.h"
 #include "shard/snapshot_format.h"
 #include "store/keyspace_reader.h"
 
@@ -83,14 +83,15 @@ Status RebuiltShard::replay_to(Lsn lsn, const SlotSet& awaited_slots) {
 Status RebuiltShard::apply_entry(const log::EntryView& entry) {
   Status status;
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
-    record = shard::strip_forwarding_data(record);
-    if (!status || record.empty()) return;
-    if (shard::is_group_record(record)) {
-      status = apply_group_record(record);
-    } else if (!shard::is_digest_record(record)) {
-      status = apply_effects(record);
-    } else if (has_all_keys_) {
-      digest_mismatch_lsn_ = shard::matches_digest_record(record, *database_) ? Lsn() : lsn;
+    if (!status) return;
+    const shard::DecodedRecord decoded = shard::decode_record(record);
+    if (const auto* group = decoded.find_body<shard::GroupRecord>()) {
+      status = apply_group_record(group->bytes);
+    } else if (const auto* body = decoded.find_body<shard::EffectsRecord>()) {
+      status = apply_effects(body->effects);
+    } else if (const auto* digest = decoded.find_body<shard::DigestRecord>();
+               digest != nullptr && has_all_keys_) {
+      digest_mismatch_lsn_ = shard::matches_digest_record(digest->bytes, *database_) ? Lsn() : lsn;
     }
   });
   KEELKV_RETURN_IF_ERROR(status);

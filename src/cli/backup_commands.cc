@@ -104,7 +104,7 @@ Status run_backup(const BackupArguments& arguments) {
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
   if (!arguments.runs_once) io::block_signals({SIGTERM, SIGINT});
-  const std::unique_ptr<backup::LogNodes> log_nodes = backup::make_remote_log_nodes(context);
+  const std::unique_ptr<log::LogNodes> log_nodes = log::make_remote_log_nodes(context);
   backup::Archiver archiver(archive, *log_nodes, std::move(options));
   if (arguments.runs_once) return backup::run_backup_once(archiver);
   const auto reload_credentials = [&] {

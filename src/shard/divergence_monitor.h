@@ -21,9 +21,6 @@ class Database;
 
 namespace keelkv::shard {
 
-inline bool is_digest_record(std::string_view record) {
-  return get_record_type(record) == RecordType::kDigest;
-}
 
 std::string encode_digest_record(std::uint64_t digest);
 std::string encode_digest_prefix(const store::Database& database);

@@ -2,6 +2,7 @@
 
 #include "base/injection.h"
 #include "log/protocol/entry_time.h"
+#include "shard/record.h"
 #include "store/key_prefetcher.h"
 
 namespace keelkv::shard {
@@ -26,8 +27,10 @@ void EntryReplayer::prefetch_entries(store::Database& database, std::string_view
     prefetched_lsn_ = entry->get_last_lsn();
     entries.remove_prefix(entry->bytes.size());
     entry->for_each_record([&](Lsn, std::string_view record) {
-      const std::optional<store::KeyLookup> lookup =
-          store::peek_first_lookup(strip_forwarding_data(record));
+      const DecodedRecord decoded = decode_record(record);
+      const auto* const body = decoded.find_body<EffectsRecord>();
+      if (body == nullptr) return;
+      const std::optional<store::KeyLookup> lookup = store::peek_first_lookup(body->effects);
       if (lookup) prefetcher.add_lookup(database.get_state(), lookup->location) = *lookup;
     });
   }
@@ -55,35 +58,35 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
   };
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
     if (lsn < first_lsn) return;
-    const std::string_view prefix = take_digest_prefix(record);
-    std::optional<Receipt> receipt;
-    if (has_receipt(record)) receipt = take_receipt(record);
-    if (is_digest_record(record) || is_group_record(record)) [[unlikely]] {
+    const DecodedRecord decoded = decode_record(record);
+    const auto* const effects = decoded.find_body<EffectsRecord>();
+    const auto* const digest = decoded.find_body<DigestRecord>();
+    const auto* const group = decoded.find_body<GroupRecord>();
+    if (digest != nullptr || group != nullptr) [[unlikely]] {
       apply_batch();
     }
     if (!status || !slow_records.empty()) return;
     next_lsn = lsn + 1;
-    if (const RecordType type = get_record_type(record);
-        !record.empty() && (type == RecordType::kEffects || type == RecordType::kGroupCommit)) {
-      unchecked_prefix_ = prefix;
+    if (effects != nullptr || (group != nullptr && group->get_type() == RecordType::kGroupCommit)) {
+      unchecked_prefix_ = decoded.digest_prefix;
       unchecked_position_ = {entry.header.epoch, lsn};
     }
-    if (receipt && receipt_listener_ != nullptr)
+    if (decoded.receipt && receipt_listener_ != nullptr)
       receipt_listener_->handle_receipt(
-          *receipt, {lsn, log::get_entry_time(entry.header), apply_earlier_records});
-    if (is_digest_record(record)) [[unlikely]] {
-      status = divergence_.check_digest(record, entry.header.epoch, lsn, database);
-    } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {
+          *decoded.receipt, {lsn, log::get_entry_time(entry.header), apply_earlier_records});
+    if (digest != nullptr) [[unlikely]] {
+      status = divergence_.check_digest(digest->bytes, entry.header.epoch, lsn, database);
+    } else if (decoded.find_body<FenceRecord>() != nullptr) [[unlikely]] {
       if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
-    } else if (is_group_record(record)) [[unlikely]] {
-      status = forks_.apply_group_record(record);
-    } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica") &&
+    } else if (group != nullptr) [[unlikely]] {
+      status = forks_.apply_group_record(group->bytes);
+    } else if (effects != nullptr && !reach_injection_point("bug_skip_record_on_replica") &&
                (!reach_injection_point("bug_skip_records_until_rebuild") ||
                 divergence_.get_rebuild_count() > 0)) {
-      record_batch_.push_back(record);
+      record_batch_.push_back(effects->effects);
       if (is_prefetched || reports_ends) apply_batch();  // A batch of one is not prefetched again.
     }
-    if (reports_ends && receipt) receipt_listener_->handle_record_end();
+    if (reports_ends && decoded.receipt) receipt_listener_->handle_record_end();
   });
   apply_batch();
   KEELKV_RETURN_IF_ERROR(status);

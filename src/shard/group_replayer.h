@@ -22,7 +22,7 @@ class GroupReplayer {
   GroupReplayer& operator=(const GroupReplayer&) = delete;
   ~GroupReplayer() { discard_group(); }
 
-  // `database` must outlive the open group. Precondition: is_group_record(`record`).
+  // `database` must outlive the open group. `record` has the bytes of a GroupRecord.
   Status apply_record(store::Database& database, std::string_view record);
   // Passes waiting fragments on. Call it after each task has ended.
   void continue_assembly();

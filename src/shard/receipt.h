@@ -22,12 +22,8 @@ struct Receipt {
   std::string_view body;
 };
 
-inline bool has_receipt(std::string_view record) {
-  return get_record_type(record) == RecordType::kReceipt;
-}
-
 // Removes the receipt from `record`, which leaves effects or a group's commit record. A malformed
-// record stays unchanged, so that decoding it as effects fails. Precondition: has_receipt(record).
+// record stays unchanged, so that decoding it as effects fails. Precondition: it has a receipt.
 inline Receipt take_receipt(std::string_view& record) {
   ByteReader reader(record.substr(1));
   const Lsn fence_lsn = reader.read_varint();
@@ -42,13 +38,6 @@ inline void append_receipt(std::string& output, const Receipt& receipt) {
   writer.write_byte(static_cast<std::uint8_t>(RecordType::kReceipt));
   writer.write_varint(receipt.fence_lsn);
   writer.write_string(receipt.body);
-}
-
-// Returns the part of `record` that concerns the shard's data, which is empty for a fence.
-inline std::string_view strip_forwarding_data(std::string_view record) {
-  take_digest_prefix(record);
-  if (has_receipt(record)) take_receipt(record);
-  return get_record_type(record) == RecordType::kFence ? std::string_view() : record;
 }
 
 // Represents the primary's side of one forwarded client.

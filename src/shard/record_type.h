@@ -30,18 +30,4 @@ inline RecordType get_record_type(std::string_view record) {
 // The type is followed by the low half of the ordered digest that the rest of the record produces.
 inline constexpr std::size_t kDigestPrefixBytes = 5;
 
-// Removes the digest prefix from `record` and returns it. The result is empty if there is none.
-inline std::string_view take_digest_prefix(std::string_view& record) {
-  if (get_record_type(record) != RecordType::kDigestPrefix || record.size() <= kDigestPrefixBytes)
-    return {};
-  const std::string_view prefix = record.substr(0, kDigestPrefixBytes);
-  record.remove_prefix(kDigestPrefixBytes);
-  return prefix;
-}
-
-inline bool is_group_record(std::string_view record) {
-  const RecordType type = get_record_type(record);
-  return type >= RecordType::kGroupBegin && type <= RecordType::kGroupAbort;
-}
-
 }  // namespace keelkv::shard

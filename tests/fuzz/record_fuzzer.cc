@@ -1,5 +1,6 @@
 // The input is a sequence of log records, each after its size: effects, receipts, fences and record
 // groups. Applying them must succeed or fail cleanly.
+#include "shard/record.h"
 #include "shard/group_replayer.h"
 #include "shard/receipt.h"
 #include "store/database.h"
@@ -11,16 +12,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   store::Database database;
   GroupReplayer replayer;
   for (ByteReader reader({reinterpret_cast<const char*>(data), size}); !reader.is_at_end();) {
-    std::string record(strip_forwarding_data(reader.read_string()));
+    const DecodedRecord decoded = decode_record(reader.read_string());
+    const bool is_group_record = decoded.find_body<GroupRecord>() != nullptr;
+    std::string record(decoded.get_data());
     const RecordType type = get_record_type(record);
-    std::string effects = record.substr(is_group_record(record) ? 1 : 0);
+    std::string effects = record.substr(is_group_record ? 1 : 0);
     // The fuzzer would not find the checksum of a compressed fragment.
     if (type == RecordType::kGroupFragment && record.size() >= 2) {
       effects = record.substr(2);
       record = encode_fragment_record({static_cast<store::Fragment::Kind>(record[1]), effects});
     }
     if (store::asks_for_much_memory(effects)) break;
-    const Status status = is_group_record(record) ? replayer.apply_record(database, record)
+    const Status status = is_group_record ? replayer.apply_record(database, record)
                                                   : database.apply_record(record);
     if (!status) break;
   }

@@ -6,7 +6,7 @@
 #include "cli/quarantine/effect_json.h"
 #include "io/output_file.h"
 #include "log/protocol/entry_time.h"
-#include "shard/receipt.h"
+#include "shard/record.h"
 #include "shard/snapshot_format.h"
 
 namespace keelkv::cli {
@@ -55,7 +55,7 @@ std::string format_entry(ShardId shard, const log::EntryView& entry, Lsn commit_
                      {"lsn", lsn},
                      {"time", backup::format_timestamp(log::get_entry_time(entry.header))},
                      {"is_known_committed", lsn <= commit_lsn}},
-                    shard, shard == kSystemShardId ? record : shard::strip_forwarding_data(record));
+                    shard, shard == kSystemShardId ? record : shard::decode_record(record).get_data());
   });
   return lines;
 }

@@ -5,7 +5,7 @@
 #include "log/snapshot/bulk_client.h"
 #include "shard/divergence_monitor.h"
 #include "shard/group_replayer.h"
-#include "shard/receipt.h"
+#include "shard/record.h"
 #include "shard/snapshot_format.h"
 
 namespace keelkv::server {
@@ -74,10 +74,11 @@ class LogReplay {
   Status apply_entry(const log::EntryView& entry) {
     Status status;
     entry.for_each_record([&](Lsn, std::string_view record) {
-      record = shard::strip_forwarding_data(record);
-      if (!status || record.empty() || shard::is_digest_record(record)) return;
-      status = shard::is_group_record(record) ? group_replayer_.apply_record(*database_, record)
-                                              : database_->apply_record(record);
+      const shard::DecodedRecord decoded = shard::decode_record(record);
+      if (!status || !decoded.is_write()) return;
+      const auto* const group = decoded.find_body<shard::GroupRecord>();
+      status = group != nullptr ? group_replayer_.apply_record(*database_, group->bytes)
+                                : database_->apply_record(decoded.get_data());
       if (status) status = reserve_memory(*database_);
     });
     while (database_->has_background_work()) database_->run_background_step();

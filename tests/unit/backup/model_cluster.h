@@ -7,7 +7,7 @@
 #include <random>
 #include <set>
 
-#include "backup/log_nodes.h"
+#include "backup/log_extents.h"
 #include "control/cluster_map.h"
 #include "log/node/trim_holds.h"
 #include "shard/slot_ownership.h"

@@ -373,10 +373,10 @@ TEST(ArchiverTest, RemovedShardIsHeldWhileItsUploadsFail) {
 
 TEST(LogExtentsTest, LatestEpochIsAdoptedRatherThanLongestLog) {
   LogExtents extents{{{{"0", "a"}, {.commit_lsn = 3, .last_lsn = 9, .last_epoch = 1}}}};
-  extents.adopt_latest_log();
+  adopt_latest_log(extents);
   EXPECT_EQ(extents.get_commit_lsn(), 3U);
   extents.members.push_back({{"1", "b"}, {.commit_lsn = 5, .last_lsn = 7, .last_epoch = 2}});
-  extents.adopt_latest_log();
+  adopt_latest_log(extents);
   EXPECT_EQ(extents.members[0].extent.commit_lsn, 3U);
   EXPECT_EQ(extents.get_commit_lsn(), 7U);
   EXPECT_EQ(extents.find_acknowledged_bound(), 7U);

@@ -1,3 +1,4 @@
+#include "shard/record.h"
 #include "server/forwarding/link.h"
 
 #include <gmock/gmock.h>
@@ -168,11 +169,11 @@ TEST(Receipts, HaveTheDocumentedEncoding) {
   std::string record;
   shard::append_receipt(record, {.fence_lsn = 300, .body = "xy"});
   EXPECT_EQ(record, "\x40\xAC\x02\x02xy");
-  EXPECT_EQ(shard::strip_forwarding_data(record + effects), effects);
-  EXPECT_EQ(shard::strip_forwarding_data(effects), effects);
-  EXPECT_EQ(shard::strip_forwarding_data("\x44node"), "");
+  EXPECT_EQ(shard::decode_record(record + effects).get_data(), effects);
+  EXPECT_EQ(shard::decode_record(effects).get_data(), effects);
+  EXPECT_EQ(shard::decode_record("\x44node").get_data(), "");
   record.pop_back();
-  EXPECT_EQ(shard::strip_forwarding_data(record), record);
+  EXPECT_EQ(shard::decode_record(record).get_data(), record);
 }
 
 }  // namespace

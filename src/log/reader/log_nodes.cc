@@ -1,8 +1,8 @@
-#include "backup/log_nodes.h"
+#include "log/reader/log_nodes.h"
 
 #include "log/snapshot/bulk_client.h"
 
-namespace keelkv::backup {
+namespace keelkv::log {
 namespace {
 
 class RemoteConnection final : public LogNodeConnection {
@@ -10,21 +10,21 @@ class RemoteConnection final : public LogNodeConnection {
   RemoteConnection(const io::PeerContext& context, const io::PeerAddress& node)
       : client_(context, node) {}
 
-  Status hold_trimming(const log::HoldTrimming& request) override {
+  Status hold_trimming(const HoldTrimming& request) override {
     KEELKV_RETURN_IF_ERROR(client_.call(request));
     return {};
   }
 
-  Result<UnixMilliseconds> read_clock() override { return client_.call(log::ReadWallClock{}); }
+  Result<UnixMilliseconds> read_clock() override { return client_.call(ReadWallClock{}); }
 
-  Result<std::vector<log::LogExtent>> list_logs() override { return client_.call(log::ListLogs{}); }
+  Result<std::vector<LogExtent>> list_logs() override { return client_.call(ListLogs{}); }
 
-  Result<std::string> read_entries(const log::ReadEntries& request) override {
-    return client_.call(request, log::BulkClient::kTransferTimeout);
+  Result<std::string> read_entries(const ReadEntries& request) override {
+    return client_.call(request, BulkClient::kTransferTimeout);
   }
 
  private:
-  log::BulkClient client_;
+  BulkClient client_;
 };
 
 class RemoteLogNodes final : public LogNodes {
@@ -35,9 +35,9 @@ class RemoteLogNodes final : public LogNodes {
     return std::make_unique<RemoteConnection>(context_, node);
   }
 
-  Result<std::unique_ptr<log::SnapshotDownload>> open_snapshot(
+  Result<std::unique_ptr<SnapshotDownload>> open_snapshot(
       const std::vector<io::PeerAddress>& members, ShardId shard, Lsn min_lsn) override {
-    return log::SnapshotDownload::open(context_, members, shard, min_lsn);
+    return SnapshotDownload::open(context_, members, shard, min_lsn);
   }
 
   UnixMilliseconds read_local_clock() override { return get_unix_milliseconds(); }
@@ -52,4 +52,4 @@ std::unique_ptr<LogNodes> make_remote_log_nodes(io::PeerContext context) {
   return std::make_unique<RemoteLogNodes>(std::move(context));
 }
 
-}  // namespace keelkv::backup
+}  // namespace keelkv::log
