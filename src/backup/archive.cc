@@ -227,8 +227,10 @@ Status Archive::write_catalog(const Catalog& catalog) {
   const std::string payload = encode(numbered);
   const std::string copy_name = fmt::format("{}{:020}-{:016x}", kCatalogCopyDirectory,
                                             numbered.copy_number, compute_checksum(payload));
-  KEELKV_RETURN_IF_ERROR(store_->put_object(copy_name, seal_object(copy_name, payload, Compression::kZstd)));
-  KEELKV_RETURN_IF_ERROR(store_->replace_object(kCatalogName, seal_object(kCatalogName, payload, Compression::kZstd)));
+  KEELKV_RETURN_IF_ERROR(
+      store_->put_object(copy_name, seal_object(copy_name, payload, Compression::kZstd)));
+  KEELKV_RETURN_IF_ERROR(
+      store_->replace_object(kCatalogName, seal_object(kCatalogName, payload, Compression::kZstd)));
   for (const std::string& name : older_names) {
     // An old copy is harmless, and the next call tries again.
     if (!store_->delete_object(name)) break;
@@ -243,7 +245,8 @@ Result<std::vector<LogObject>> Archive::list_log_objects(ShardId shard) {
 }
 
 Result<std::string> Archive::read_entries(ShardId shard, const LogObject& object) {
-  KEELKV_ASSIGN_OR_RETURN(Object stored, parity_->read_object(shard, get_object_name(shard, object)));
+  KEELKV_ASSIGN_OR_RETURN(Object stored,
+                          parity_->read_object(shard, get_object_name(shard, object)));
   return std::move(stored.payload);
 }
 

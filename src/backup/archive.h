@@ -43,8 +43,8 @@ LogCoverage find_coverage(std::span<const LogObject> objects, Lsn base_lsn, Lsn 
 std::string get_object_name(ShardId shard, const LogObject& object);
 std::vector<std::string> list_object_names(ShardId shard, const ArchivedSnapshot& snapshot);
 
-// All calls block and are thread-safe. A missing or damaged object is rebuilt from its parity. If that
-// is impossible, the error satisfies is_damage().
+// All calls block and are thread-safe. A missing or damaged object is rebuilt from its parity. If
+// that is impossible, the error satisfies is_damage().
 class Archive {
  public:
   explicit Archive(std::unique_ptr<ObjectStore> store);

@@ -71,7 +71,8 @@ ArchiveParity::ShardState& ArchiveParity::get_state(ShardId shard) {
 
 Result<std::vector<std::string>> ArchiveParity::list_candidates(ShardId shard,
                                                                 const std::string& name) {
-  if (const std::string directory = get_directory(shard, "snapshots"); name.starts_with(directory)) {
+  if (const std::string directory = get_directory(shard, "snapshots");
+      name.starts_with(directory)) {
     const std::size_t part_offset = name.rfind('-') + 1;
     const std::int64_t object_index = std::strtoll(&name[part_offset], nullptr, 10);
     return std::vector{fmt::format("{}{}{}", get_directory(shard, kSnapshotParity),
@@ -107,7 +108,8 @@ Result<Object> ArchiveParity::read_object(ShardId shard, const std::string& name
                                           std::string* stored_bytes) {
   Result<std::string> bytes = store_.get_object(name);
   Result<Object> object = bytes ? open_object(name, *bytes) : std::unexpected(bytes.error());
-  if (!object && (is_damage(object.error()) || object.error().code == ErrorCode::kPermissionDenied)) {
+  if (!object &&
+      (is_damage(object.error()) || object.error().code == ErrorCode::kPermissionDenied)) {
     KEELKV_ASSIGN_OR_RETURN(bytes, rebuild_object(shard, name, object.error()));
     log_warning("rebuilt archive object {} from its parity: {}", name, object.error().message);
     object = open_object(name, *bytes);
@@ -146,7 +148,8 @@ Result<std::vector<LogObject>> ArchiveParity::list_log_objects(ShardId shard) {
       if (!group) continue;
       for (const ParityMember& member : group->get_members()) {
         const LogObject object = parse_log_name(member.name);
-        if (std::ranges::binary_search(names, member.name) || std::ranges::count(objects, object) > 0)
+        if (std::ranges::binary_search(names, member.name) ||
+            std::ranges::count(objects, object) > 0)
           continue;
         const Result<Object> rebuilt = read_object(shard, member.name);
         KEELKV_RETURN_IF_ERROR(ignore_damage(rebuilt));
@@ -197,12 +200,12 @@ Status ArchiveParity::write_snapshot_group(ShardId shard, const ArchivedSnapshot
     return {};
   };
   const std::size_t first_index = group_index * kGroupSize;
-  KEELKV_RETURN_IF_ERROR(run_in_parallel(
-      std::min<std::size_t>(kGroupSize, snapshot.object_count - first_index),
-      kConcurrentObjectCount, [&](std::size_t offset) {
-        const std::size_t index = first_index + offset;
-        return add_object(get_snapshot_name(shard, snapshot, index), index);
-      }));
+  KEELKV_RETURN_IF_ERROR(
+      run_in_parallel(std::min<std::size_t>(kGroupSize, snapshot.object_count - first_index),
+                      kConcurrentObjectCount, [&](std::size_t offset) {
+                        const std::size_t index = first_index + offset;
+                        return add_object(get_snapshot_name(shard, snapshot, index), index);
+                      }));
   if (group_index == 0)
     KEELKV_RETURN_IF_ERROR(add_object(get_snapshot_name(shard, snapshot, "index"), std::nullopt));
   return group.write_to(store_, get_snapshot_name(shard, snapshot, group_index, kSnapshotParity));
@@ -290,8 +293,8 @@ Status ArchiveParity::maintain_parity(ShardId shard, const ShardArchive& state,
   for (const std::string_view kind : {kLogParity, kSnapshotParity}) {
     KEELKV_ASSIGN_OR_RETURN(auto names, store_.list_objects(get_directory(shard, kind)));
     if (!names.empty()) {
-      const std::uint64_t seed =
-          compute_checksum(std::to_string(state.spans.empty() ? 0 : state.spans.back().complete_until));
+      const std::uint64_t seed = compute_checksum(
+          std::to_string(state.spans.empty() ? 0 : state.spans.back().complete_until));
       const auto sample = names.begin() + static_cast<std::ptrdiff_t>(seed % names.size());
       const Result<ParityGroup> group = ParityGroup::read_from(store_, *sample);
       KEELKV_RETURN_IF_ERROR(ignore_damage(group));
@@ -308,6 +311,10 @@ Status ArchiveParity::maintain_parity(ShardId shard, const ShardArchive& state,
 }
 
 Status ArchiveParity::delete_objects_before(ShardId shard, Lsn lsn) {
+  const auto has_expired = [lsn](const LogObject& object) {
+    return object.last_lsn <= lsn ||
+           (object.first_lsn <= lsn && reach_injection_point("bug_prune_straddling_object"));
+  };
   ShardState& state = get_state(shard);
   const std::lock_guard lock(state.maintenance_mutex);
   {
@@ -326,7 +333,8 @@ Status ArchiveParity::delete_objects_before(ShardId shard, Lsn lsn) {
       const std::vector<ParityMember> members = group.value_or(ParityGroup()).get_members();
       std::vector<LogObject> kept;
       for (const ParityMember& member : members) {
-        if (parse_lsn_field(member.name, 1) > lsn) kept.push_back(parse_log_name(member.name));
+        if (const LogObject object = parse_log_name(member.name); !has_expired(object))
+          kept.push_back(object);
       }
       if (group && kept.size() == members.size()) continue;
       for (std::span<const LogObject> rest = kept; !rest.empty();)
@@ -336,7 +344,7 @@ Status ArchiveParity::delete_objects_before(ShardId shard, Lsn lsn) {
   }
   for (const LogObject& object : objects) {
     if (object.first_lsn > lsn) break;
-    if (object.last_lsn > lsn && !reach_injection_point("bug_prune_straddling_object")) continue;
+    if (!has_expired(object)) continue;
     KEELKV_RETURN_IF_ERROR(store_.delete_object(get_object_name(shard, object)));
   }
   for (const std::string_view kind : {kSnapshotParity, std::string_view("snapshots")}) {

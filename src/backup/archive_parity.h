@@ -23,7 +23,8 @@ class ArchiveParity {
                          std::span<const LogObject> log_objects);
   Status delete_objects_before(ShardId shard, Lsn lsn);
 
-  // Reads the object `name` of `shard`, and rebuilds it if it is damaged. `stored_bytes` may be null.
+  // Reads the object `name` of `shard`, and rebuilds it if it is damaged. `stored_bytes` may be
+  // null.
   Result<Object> read_object(ShardId shard, const std::string& name,
                              std::string* stored_bytes = nullptr);
 

@@ -32,7 +32,8 @@ bool ChangeDecoder::is_selected(store::TableId table, std::string_view name) con
 }
 
 void ChangeDecoder::add_record_effect(const store::KeyedEffect& change) {
-  if (const auto* flush = std::get_if<store::effect::ClearTables>(&change.effect)) add_flush(*flush);
+  if (const auto* flush = std::get_if<store::effect::ClearTables>(&change.effect))
+    add_flush(*flush);
   if (change.form == store::KeyForm::kNone) return;
   if (is_selected(change.table, change.name))
     add_effect(change.name, describe_effect(change.effect));

@@ -125,7 +125,8 @@ void adopt_nonvoting_members(LogExtents& extents) {
 
 void adopt_latest_log(LogExtents& extents) {
   if (!extents.find_acknowledged_bound()) return;
-  log::LogExtent& latest = std::ranges::max_element(extents.members, {}, &MemberExtent::get_end)->extent;
+  log::LogExtent& latest =
+      std::ranges::max_element(extents.members, {}, &MemberExtent::get_end)->extent;
   latest.commit_lsn = latest.last_lsn;
   for (MemberExtent& member : extents.members) {
     member.extent.last_lsn = std::min(member.extent.last_lsn, latest.last_lsn);

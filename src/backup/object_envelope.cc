@@ -24,7 +24,7 @@ Result<std::string> decompress(const std::string& name, std::string_view bytes) 
 }  // namespace
 
 std::string seal_object(const std::string& name, std::string_view payload,
-                    Compression compression) {
+                        Compression compression) {
   std::string compressed;
   if (compression == Compression::kZstd) {
     compressed.resize(ZSTD_compressBound(payload.size()));

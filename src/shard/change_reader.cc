@@ -8,7 +8,8 @@ namespace keelkv::shard {
 
 Status ChangeReader::read_record(std::string_view record, Visitor visit, GroupFilter needs_group) {
   const DecodedRecord decoded = decode_record(record);
-  if (const auto* body = decoded.find_body<EffectsRecord>()) return read_effects(body->effects, visit);
+  if (const auto* body = decoded.find_body<EffectsRecord>())
+    return read_effects(body->effects, visit);
   const auto* const group = decoded.find_body<GroupRecord>();
   if (group == nullptr) return {};
   switch (group->get_type()) {

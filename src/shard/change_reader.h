@@ -16,14 +16,15 @@ class ChangeReader {
  public:
   enum class Origin : std::uint8_t {
     kRecord,
-    // The effect has run on the group's fork, where keys that the group has not locked are temporary.
+    // The effect has run on the group's fork, where keys that the group has not locked are
+    // temporary.
     kGroupFragment,
   };
   // An effect without a key, such as store::effect::ClearTables, may include slots that are not
   // served.
   using Visitor = absl::FunctionRef<void(const store::KeyedEffect&, Origin)>;
-  // Returns whether the fragments of a group that begins are needed. They stay in memory, compressed,
-  // until the group ends.
+  // Returns whether the fragments of a group that begins are needed. They stay in memory,
+  // compressed, until the group ends.
   using GroupFilter = absl::FunctionRef<bool(const ForkKeys&)>;
 
   // The first record must not be inside a record group.

@@ -21,7 +21,6 @@ class Database;
 
 namespace keelkv::shard {
 
-
 std::string encode_digest_record(std::uint64_t digest);
 std::string encode_digest_prefix(const store::Database& database);
 // Accepts the digest with or without the order of lists, as `record` does not say which it has.

@@ -1,8 +1,8 @@
 // The input is a sequence of log records, each after its size: effects, receipts, fences and record
 // groups. Applying them must succeed or fail cleanly.
-#include "shard/record.h"
 #include "shard/group_replayer.h"
 #include "shard/receipt.h"
+#include "shard/record.h"
 #include "store/database.h"
 #include "support/effect_limits.h"
 
@@ -23,8 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       record = encode_fragment_record({static_cast<store::Fragment::Kind>(record[1]), effects});
     }
     if (store::asks_for_much_memory(effects)) break;
-    const Status status = is_group_record ? replayer.apply_record(database, record)
-                                                  : database.apply_record(record);
+    const Status status =
+        is_group_record ? replayer.apply_record(database, record) : database.apply_record(record);
     if (!status) break;
   }
   return 0;

@@ -286,9 +286,10 @@ def test_log_object_without_a_copy_is_reported_until_it_is_put_back(
     contents = path.read_bytes()
     damage_object(path, is_deleted)
     delete_parity(directory)
-    assert "missing or corrupt" in run_tool(
-        *make_backup_arguments(cluster, archive), "--once", check=False
-    ).stderr
+    assert (
+        "missing or corrupt"
+        in run_tool(*make_backup_arguments(cluster, archive), "--once", check=False).stderr
+    )
     assert "missing or corrupt" in run_tool("restore", *archive, "--check", check=False).stderr
 
     with run_backup(cluster, archive) as backup:

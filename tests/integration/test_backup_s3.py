@@ -75,7 +75,8 @@ def test_transient_failures_are_retried(cluster, server, archive):
 def test_snapshot_takes_few_objects_and_fewer_connections(cluster, server, archive):
     write_snapshot(cluster, 100, 300_000)
     run_backup_once(cluster, archive)
-    assert len(server.objects) <= 20
+    parity_count = sum("/parity-" in name for name in server.objects)
+    assert len(server.objects) - parity_count <= 20 and parity_count <= 3
     assert len(set(server.client_addresses)) <= 8
     assert count_archived_keys(archive) == 100
 

@@ -49,13 +49,13 @@ Status export_snapshot(log::BulkClient& client, ShardId shard, const log::Snapsh
 std::string format_entry(ShardId shard, const log::EntryView& entry, Lsn commit_lsn) {
   std::string lines;
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
-    lines +=
-        format_line({{"shard", describe_shard(shard)},
-                     {"epoch", entry.header.epoch},
-                     {"lsn", lsn},
-                     {"time", backup::format_timestamp(log::get_entry_time(entry.header))},
-                     {"is_known_committed", lsn <= commit_lsn}},
-                    shard, shard == kSystemShardId ? record : shard::decode_record(record).get_data());
+    lines += format_line(
+        {{"shard", describe_shard(shard)},
+         {"epoch", entry.header.epoch},
+         {"lsn", lsn},
+         {"time", backup::format_timestamp(log::get_entry_time(entry.header))},
+         {"is_known_committed", lsn <= commit_lsn}},
+        shard, shard == kSystemShardId ? record : shard::decode_record(record).get_data());
   });
   return lines;
 }

@@ -19,8 +19,7 @@ std::optional<Lsn> LogExtents::find_acknowledged_bound() const {
 bool LogExtents::may_contain(Position position) const {
   const std::optional<Lsn> bound = find_acknowledged_bound();
   if (!bound || *bound > position.lsn) return true;
-  const Position end =
-      std::ranges::max_element(members, {}, &MemberExtent::get_end)->get_end();
+  const Position end = std::ranges::max_element(members, {}, &MemberExtent::get_end)->get_end();
   return *bound == position.lsn && (end.epoch == 0 || end.lsn != *bound || end == position);
 }
 

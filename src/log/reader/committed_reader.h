@@ -40,8 +40,7 @@ struct LogExtents {
 // Reads one log's entries that were committed at the time of a query.
 class CommittedReader {
  public:
-  CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents,
-                  Position position);
+  CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents, Position position);
 
   Position get_position() const { return position_; }
   bool is_at_end() const { return position_.lsn >= commit_lsn_; }

@@ -1,4 +1,3 @@
-#include "shard/record.h"
 #include "server/forwarding/link.h"
 
 #include <gmock/gmock.h>
@@ -6,6 +5,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "shard/receipt.h"
+#include "shard/record.h"
 #include "support/scripted_port.h"
 
 namespace keelkv::server {
