@@ -13,4 +13,5 @@ The only code that found changes without a database was in the backup, above the
 
 **Tests.** `RecordTest` and `ChangeReaderTest`. The tests of the replicas, the history and the restore are unchanged.
 
-**Cost.** `backup history` and a repair hold the compressed fragments of one selected large command.
+**Cost.** A loop that only unwraps records, half of them with receipts, takes 2.4 ns for each against 2.3 ns before (best of three runs). The whole replay was not timed.
+`backup history` and a repair hold the compressed fragments of one selected large command.

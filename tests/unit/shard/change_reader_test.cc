@@ -11,15 +11,21 @@ namespace {
 
 using testing::ElementsAre;
 
-std::string encode_write(store::TableId table, std::string_view name, std::string_view value = "") {
+std::string encode_write(store::TableId table, std::string_view name, std::string_view value) {
   store::EffectWriter writer;
   writer.write(table, name, store::effect::SetString{value});
   return writer.take_bytes();
 }
 
-// Returns the names of the changed keys. The shard starts with the slots 0 and 1.
+std::string encode_write(std::string_view name) {
+  return encode_write(get_key_slot(name), name, "");
+}
+
+SlotRange get_slot_range(std::string_view name) { return {get_key_slot(name), get_key_slot(name)}; }
+
+// Returns the names of the changed keys. The shard starts with the slot of the hash tag "a".
 std::vector<std::string> read_names(const std::vector<std::string>& records) {
-  ChangeReader reader(make_slot_set({{0, 1}}));
+  ChangeReader reader(make_slot_set({get_slot_range("a")}));
   std::vector<std::string> names;
   const auto add_name = [&](const store::KeyedEffect& change, ChangeReader::Origin /*origin*/) {
     if (change.table != store::kMetadataTable) names.emplace_back(change.name);
@@ -44,21 +50,21 @@ TEST(RecordTest, PrefixAndReceiptAreSeparatedFromTheBody) {
 }
 
 TEST(ChangeReaderTest, GroupAppearsOnlyAtItsCommit) {
-  const std::string begin = encode_begin_record({.locked = {{0, "large"}}});
-  const std::string fragment = encode_fragment_record({.effects = encode_write(0, "large")});
+  const std::string begin = encode_begin_record({.locked = {{get_key_slot("a"), "{a}large"}}});
+  const std::string fragment = encode_fragment_record({.effects = encode_write("{a}large")});
   EXPECT_THAT(
       read_names({begin, fragment, encode_group_record(RecordType::kGroupAbort), begin, fragment,
-                  encode_write(0, "between"), encode_group_record(RecordType::kGroupPrepare),
-                  encode_group_record(RecordType::kGroupCommit, encode_write(0, "last"))}),
-      ElementsAre("between", "large", "last"));
+                  encode_write("{a}between"), encode_group_record(RecordType::kGroupPrepare),
+                  encode_group_record(RecordType::kGroupCommit, encode_write("{a}last"))}),
+      ElementsAre("{a}between", "{a}large", "{a}last"));
 }
 
 TEST(ChangeReaderTest, KeysOfSlotsThatAreNotServedAreOmitted) {
-  const std::string state = encode(SlotState{.owned_slots = {{1, 2}}});
-  EXPECT_THAT(read_names({encode_write(0, "served"), encode_write(2, "imported"),
+  const std::string state = encode(SlotState{.owned_slots = {get_slot_range("b")}});
+  EXPECT_THAT(read_names({encode_write("{a}served"), encode_write("{b}imported"),
                           encode_write(store::kMetadataTable, kSlotStateName, state),
-                          encode_write(0, "departed"), encode_write(2, "arrived")}),
-              ElementsAre("served", "arrived"));
+                          encode_write("{a}departed"), encode_write("{b}arrived")}),
+              ElementsAre("{a}served", "{b}arrived"));
 }
 
 }  // namespace
