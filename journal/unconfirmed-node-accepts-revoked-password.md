@@ -35,6 +35,6 @@ Counting the majority only while a node reaches the log of one of its shards was
 
 **Problem.** [Such a node](data-node-of-earlier-cluster.md) took the new cluster's lower positions as a confirmation of its own map.
 
-**Fix.** `MapPositionQuery` has the cluster ID. Several such nodes could still confirm each other, so a node asks no data node once the log nodes of two sites report another ID. It keeps its replicas, because two old disks look the same.
+**Fix.** `MapPositionQuery` has the cluster ID. Several such nodes could still confirm each other, so a node asks no data node once the log nodes of two sites report another ID. That was not enough: a resumed node asks before those reports arrive, so it now also ends its lease when they do. It keeps its replicas, because two old disks look the same.
 
-**Test.** `security/node_of_earlier_cluster_keeps_users`.
+**Test.** `security/node_of_earlier_cluster_keeps_users`. Its first version sent `AUTH`, and passed without the fix: such a node's round takes longer than `AUTH` waits, but renews the lease.

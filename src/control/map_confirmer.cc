@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/injection.h"
+#include "control/topology.h"
 
 namespace keelkv::control {
 namespace {
@@ -72,6 +73,7 @@ std::optional<log::Position> MapConfirmer::find_reportable_position() const {
 
 MonotonicTime MapConfirmer::poll(MonotonicTime now) {
   confirm_reached_targets();
+  end_lease_of_replaced_cluster(now);
   // After a suspension, the first sign of it is that the members have closed their connections.
   const auto unreachable_count =
       std::ranges::count(system_log_.get_session().get_status().members,
@@ -86,6 +88,17 @@ MonotonicTime MapConfirmer::poll(MonotonicTime now) {
     system_log_.query_end(std::bind_front(&MapConfirmer::handle_log_end, this));
   }
   return std::min(waiter_deadline, get_next_round_time());
+}
+
+// Another such node may have confirmed the map before the log nodes had reported their cluster.
+void MapConfirmer::end_lease_of_replaced_cluster(MonotonicTime now) {
+  const MonotonicTime expired_time = now - kUserLeaseDuration;
+  if (has_log_quorum_ || confirmed_round_.start_time <= expired_time ||
+      !is_cluster_replaced(system_log_.get_map(), view_)) {
+    return;
+  }
+  confirmed_round_.start_time = expired_time;
+  host_.publish_confirmation(expired_time);
 }
 
 MonotonicTime MapConfirmer::get_next_round_time() const {

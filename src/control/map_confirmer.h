@@ -53,6 +53,7 @@ class MapConfirmer {
   void handle_log_end(const log::LogEnd& log_end);
   // Shortens the lease by the time that the local clock has missed, as that of a suspended VM does.
   void account_for_missed_time(const std::map<std::string, MonotonicTime>& node_times);
+  void end_lease_of_replaced_cluster(MonotonicTime now);
   void query_data_nodes();
   // Ends the query of `last_round_`, with the position that this node must apply.
   void finish_query(std::optional<log::Position> target);

@@ -1,16 +1,19 @@
 """Data nodes that are left over from an earlier cluster stop serving its users.
 
-1. Create the user `game`, and restart the data nodes, which raises the system log's epoch.
-2. Pause data-b1 and data-c1 (the trigger; the control kills them). Erase the other nodes, and
-   create a new cluster.
-3. Resume data-c1, and then data-b1, with which it is a majority.
-4. Expected: neither accepts the user.
+1. Restart the data nodes, which raises the system log's epoch. The user `game` connects to data-b1
+   and data-c1.
+2. Pause both (the trigger; the control kills them). Erase the others, and create a new cluster.
+3. Once their leases have ended, resume data-c1, and then data-b1, with which it is a majority.
+4. Expected: neither lets the user subscribe.
 """
 
 import time
 
 from regression.log.log_faults import LOG_NODES, LogCluster
-from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
+from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main, wait_until
+from regression.support.cluster_helpers import call_checked
+
+USER_LEASE_S = 10
 
 
 def main():
@@ -20,21 +23,26 @@ def main():
             cluster.run_cluster("init", "--shards", 1, "--timeout", 5, check=False)
             return cluster.get_shard().get("primary")
 
-        cluster.change_users("SETUSER", "game", "on", ">earlier", "~*", "+@all")
+        cluster.change_users("SETUSER", "game", "on", ">earlier", "&*", "+@all")
         cluster.restart_data_nodes()
         cluster.wait_until_healthy()
+        clients = {"data-c1": Connection(cluster.seeds[2]), "data-b1": Connection(cluster.seeds[1])}
+        for client in clients.values():
+            call_checked(client, "AUTH", "game", "earlier")
         cluster.run_local("kill" if IS_CONTROL else "pause", "data-b1", "data-c1")
         cluster.run_local("kill", "--reboot", "data-a1", *LOG_NODES)
         cluster.run_local("wipe", *LOG_NODES)
         cluster.run_local("start", "data-a1", *LOG_NODES)
-        addresses, cluster.seeds = cluster.seeds, cluster.seeds[:1]
+        cluster.seeds = cluster.seeds[:1]
         wait_until(create_cluster, 60, "the new cluster")
+        time.sleep(USER_LEASE_S)
         replies = []
-        for name, address in (("data-c1", addresses[2]), ("data-b1", addresses[1])):
+        for name, client in clients.items():
             cluster.run_local("start" if IS_CONTROL else "resume", name)
-            time.sleep(2)
-            replies.append(Connection(address, 20).call("AUTH", "game", "earlier"))
-        return "OK" not in replies, f"expected refusals of AUTH, got {replies}"
+            time.sleep(5)  # A query of the system log times out after 2 s.
+            replies.append(client.call("SUBSCRIBE", "channel"))
+        is_refused = all(isinstance(reply, ErrorReply) for reply in replies)
+        return is_refused, f"expected refusals of SUBSCRIBE, got {replies}"
 
 
 run_main(main)
