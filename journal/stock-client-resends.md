@@ -22,6 +22,21 @@ One resharding applied `INCR` twice for 36 to 40 of 40 tasks, without a fault or
 The resend arrives on a new connection, so the first argument applies, and a server cannot move a slot without `MOVED`.
 With `reinitialize_steps=0`, that resharding had no resend and no error. With `retry` alone, it had no resend, but 490 calls failed.
 
+## An error that redis-py does not retry
+
+A trial build replaced `CLUSTERDOWN` with `UNAVAILABLE` for every connection whose library name starts with `redis-py`. These are single runs with version 7.4.0 and its defaults:
+
+| Case | `CLUSTERDOWN` | `UNAVAILABLE` |
+|---|---|---|
+| `clients/asyncio_pipeline_resends_uncertain_write` | Applied twice | Applied once |
+| `clients/asyncio_resends_write_in_resharding` | Applied twice | Applied twice, for 13 of 40 keys |
+| 20 counters on a site address, whose site is isolated for 4 s | 40 calls fail | 1,246 calls fail, because the client no longer waits and retries |
+| `tests/clients/test_keyless_handover.py`, a planned handover | Passes | Fails; redis-py reloads its topology after `CLUSTERDOWN`, and not after an unknown error |
+
+So it cures one of three kinds of resend, and makes a default client worse off in an ordinary handover. It was not adopted.
+The user flag `requiretoken` instead refuses every write that could be applied twice, and `requirewatch` every writing transaction that has lost its watch. Neither can be the default, because a plain write or `MULTI` is the same bytes.
+`test_security.py` tests both.
+
 ## What works
 
 Tokens, and the [documented settings](../docs/developers/clients.md#settings-for-at-most-once-writes-and-fast-failover), which the tests run with pipelines too.
