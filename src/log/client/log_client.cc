@@ -162,8 +162,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     const MachineId local_id = context_.get_options().machine_id;
     const bool may_share_clocks = context_.is_in_local_site(connection) &&
                                   !are_different_machines(result.machine_id, local_id);
-    return {may_share_clocks ? local_id : result.machine_id, result.unix_time, result.send_time,
-            context_.get_environment().get_time(), result.lease_duration};
+    return {
+        may_share_clocks ? local_id : result.machine_id, result.unix_time,      result.send_time,
+        context_.get_environment().get_time(),           result.lease_duration, result.reading.time,
+        context_.get_environment().get_unix_time()};
   }
 
   // A session that is scheduled meanwhile is polled in the same call.

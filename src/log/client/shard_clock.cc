@@ -15,9 +15,6 @@ using std::chrono::milliseconds;
 
 // Differences up to this come from rounding to milliseconds.
 constexpr std::int64_t kToleranceMs = 2;
-// The later of two clocks counts only if they differ by at most this. It bounds the time by which a
-// wrong clock extends a lifetime.
-constexpr std::int64_t kMaxUnsettledOffsetMs = 1000;
 // A primary has been replaced this long after its lease has ended.
 constexpr Duration kMaxElectionDuration = 700ms;
 
@@ -83,7 +80,53 @@ void ShardClock::record_sample(std::size_t member_index, const WallClockSample& 
   if (collect_votes(sample.response_time - kMaxSampleAge).empty()) {
     third_clock_deadline_ = sample.response_time + kThirdClockTimeout;
   }
+  if (previous && previous->machine_id != sample.machine_id) errors_.forget_clock(member_index);
   samples_[member_index] = sample;
+  if (sample.machine_id != local_machine_id_) update_errors(member_index);
+}
+
+void ShardClock::update_errors(std::size_t member_index) {
+  const WallClockSample& sample = *samples_[member_index];
+  const MonotonicTime now = sample.response_time;
+  errors_.record_reading(member_index, sample.unix_time, sample.elapsed_time);
+  errors_.record_reading(WallClockErrors::kLocalIndex, sample.local_unix_time, now);
+  boost::container::static_vector<WallClockErrors::Estimate, kMemberCount + 1> estimates{
+      {WallClockErrors::kLocalIndex, sample.local_unix_time, sample.local_unix_time, now}};
+  for (const WallClockSample* vote : collect_votes(now - kMaxSampleAge)) {
+    estimates.push_back({get_member_index(*vote), vote->get_lower_bound(now),
+                         vote->get_upper_bound(now), vote->request_time});
+  }
+  errors_.compare_clocks({estimates.data(), estimates.size()}, now);
+}
+
+std::size_t ShardClock::get_member_index(const WallClockSample& vote) const {
+  const auto holds_vote = [&](const auto& sample) { return sample && &*sample == &vote; };
+  return std::ranges::find_if(samples_, holds_vote) - samples_.begin();
+}
+
+// A machine with an error is the one faulty machine, so the other's clock is right. It is not
+// trusted alone: the corrected clock must agree with it, and both still bound the time.
+void ShardClock::correct_wrong_clock(const WallClockSample*& vote, WallClockSample& storage,
+                                     MonotonicTime now, UnixMilliseconds& wall_time) const {
+  const std::int64_t offset_ms = vote->compute_offset(now, wall_time);
+  // A sample is extrapolated with the local elapsed-time clock, so it must follow a local step.
+  if (std::abs(offset_ms) <= kMaxAgreedOffsetMs ||
+      !errors_.is_unchanged(WallClockErrors::kLocalIndex, wall_time, now)) {
+    return;
+  }
+  const std::int64_t local_error_ms = errors_.get_error_ms(WallClockErrors::kLocalIndex);
+  std::int64_t member_error_ms = errors_.get_error_ms(get_member_index(*vote));
+  if (local_error_ms == 0 && reach_injection_point("bug_trust_local_clock_without_step"))
+    member_error_ms = offset_ms;
+  storage = *vote;
+  storage.unix_time -= member_error_ms;
+  if ((local_error_ms == 0) == (member_error_ms == 0) ||
+      std::abs(storage.compute_offset(now, wall_time - local_error_ms)) > kMaxAgreedOffsetMs) {
+    return;
+  }
+  reach_injection_point("clock_error_corrected");
+  vote = &storage;
+  wall_time -= local_error_ms;
 }
 
 // Returns the newest sample of each other machine, unless it was requested too early.
@@ -125,6 +168,8 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
     return {wall_time, wall_time, MonotonicTime::max(), true};
   }
   const bool has_recent_votes = !votes.empty();
+  WallClockSample corrected_vote;
+  if (votes.size() == 1) correct_wrong_clock(votes.front(), corrected_vote, now, wall_time);
   ShardTime time{.now_ms = wall_time, .is_known = has_recent_votes};
   // Old samples still keep the timestamp of an entry from being far ahead.
   if (!has_recent_votes) votes = collect_votes(MonotonicTime::min());
@@ -148,7 +193,10 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
   if (has_two_clocks) {
     // Without a quorum, nothing commits until another member answers, and its clock may decide.
     const bool awaits_third_clock = now < third_clock_deadline_ || !has_recent_quorum(now);
-    const std::int64_t tolerance_ms = awaits_third_clock ? kToleranceMs : kMaxUnsettledOffsetMs;
+    const std::int64_t tolerance_ms = awaits_third_clock ? kToleranceMs
+                                      : reach_injection_point("bug_follow_later_of_two_clocks")
+                                          ? 1000
+                                          : kMaxAgreedOffsetMs;
     time.is_known &= wall_time >= lower_bound.get_time() - tolerance_ms &&
                      wall_time <= upper_bound.get_time() + tolerance_ms;
   }

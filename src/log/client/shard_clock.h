@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/types.h"
+#include "log/client/wall_clock_errors.h"
 #include "log/protocol/membership.h"
 
 namespace keelkv::log {
@@ -18,7 +19,9 @@ struct WallClockSample {
   UnixMilliseconds unix_time = 0;
   MonotonicTime request_time;
   MonotonicTime response_time;
-  Duration lease_duration{};  // The member grants no longer lease than this.
+  Duration lease_duration{};     // The member grants no longer lease than this.
+  MonotonicTime elapsed_time{};  // The member read this from its own clock, with `unix_time`.
+  UnixMilliseconds local_unix_time = 0;  // The local wall clock showed this at `response_time`.
 
   // These bound what that member's clock shows at `now`.
   UnixMilliseconds get_lower_bound(MonotonicTime now) const;
@@ -50,7 +53,8 @@ class ShardClock {
   // An older sample has no vote.
   static constexpr Duration kMaxSampleAge = 1s;
   // Two clocks that disagree wait this long for a third, before the later of them counts.
-  // If they differ by over a second, the time stays unknown.
+  // If they differ by over kMaxAgreedOffsetMs, and no known error of one explains that, the time
+  // stays unknown.
   static constexpr Duration kThirdClockTimeout = 200ms;
 
   // Describes how far each clock is ahead of the shard's time, in milliseconds.
@@ -84,11 +88,17 @@ class ShardClock {
   };
 
   Votes collect_votes(MonotonicTime min_request_time) const;
+  void update_errors(std::size_t member_index);
+  std::size_t get_member_index(const WallClockSample& vote) const;
+  // If `vote` and `wall_time` disagree because of a known error of one, subtracts that error.
+  void correct_wrong_clock(const WallClockSample*& vote, WallClockSample& storage,
+                           MonotonicTime now, UnixMilliseconds& wall_time) const;
   bool is_only_machine() const;
   bool has_recent_quorum(MonotonicTime now) const;
 
   const MachineId local_machine_id_;
   std::array<std::optional<WallClockSample>, kMemberCount> samples_;
+  WallClockErrors errors_;
   std::optional<Reading> previous_reading_;
   MonotonicTime third_clock_deadline_ = MonotonicTime::min();
 };

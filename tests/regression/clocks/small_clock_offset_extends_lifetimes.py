@@ -15,7 +15,6 @@ from regression.support.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Router, poll_until, run_main
 
-KNOWN_ISSUE = "Two clocks cannot tell which is right, so deadlines follow the later one"
 LIFETIME_MS = 30_000
 TOLERANCE_MS = 300
 

@@ -19,8 +19,20 @@ class ShardClockTest : public testing::Test {
   void sample_members(std::initializer_list<std::size_t> indexes = {0, 1, 2}) {
     advance_time(2);
     for (const std::size_t index : indexes) {
-      clock_.record_sample(
-          index, {machine_ids_[index], true_ms_ - 1 + offsets_ms_[index], now_ - 2ms, now_});
+      clock_.record_sample(index, {.machine_id = machine_ids_[index],
+                                   .unix_time = true_ms_ - 1 + offsets_ms_[index],
+                                   .request_time = now_ - 2ms,
+                                   .response_time = now_,
+                                   .elapsed_time = MonotonicTime(true_ms_ * 1ms),
+                                   .local_unix_time = true_ms_ + local_offset_ms_});
+    }
+  }
+
+  // Lets the sample of the third member expire.
+  void sample_two_machines() {
+    for (int round = 0; round < 4; ++round) {
+      advance_time(400);
+      sample_members({0, 1});
     }
   }
 
@@ -92,7 +104,7 @@ TEST_F(ShardClockTest, TwoMembersOnOneMachineHaveOneVote) {
 
 TEST_F(ShardClockTest, TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater) {
   machine_ids_[1] = kLocalMachine;
-  for (const std::int64_t error_ms : {900, -900}) {
+  for (const std::int64_t error_ms : {45, -45}) {
     local_offset_ms_ = error_ms;
     sample_members({0, 1});
     advance_time(ShardClock::kThirdClockTimeout / 1ms);
@@ -102,17 +114,59 @@ TEST_F(ShardClockTest, TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater) {
   }
 }
 
-TEST_F(ShardClockTest, TimeIsUnknownWhileTwoClocksDifferByOverASecond) {
+TEST_F(ShardClockTest, TimeIsUnknownWhileTwoClocksHaveNeverAgreed) {
   machine_ids_[1] = kLocalMachine;
-  for (const std::int64_t error_ms : {kHourMs, -kHourMs, std::int64_t{1100}, std::int64_t{-1100}}) {
+  for (const std::int64_t error_ms : {kHourMs, -kHourMs, std::int64_t{60}, std::int64_t{-60}}) {
+    std::destroy_at(&clock_);
+    std::construct_at(&clock_, kLocalMachine);
     local_offset_ms_ = error_ms;
-    sample_members({0, 1});
-    advance_time(ShardClock::kThirdClockTimeout / 1ms);
+    sample_two_machines();
     EXPECT_FALSE(get_time().is_known);
     EXPECT_LE(get_time().confirmed_ms, std::min(true_ms_, true_ms_ + error_ms));
   }
   sample_members();
   expect_true_time();
+}
+
+TEST_F(ShardClockTest, TwoClocksContinueTheAgreedTimeAfterAStep) {
+  machine_ids_[1] = kLocalMachine;
+  sample_two_machines();
+  for (std::int64_t* offset_ms : {&local_offset_ms_, &offsets_ms_[0]}) {
+    for (const std::int64_t error_ms : {kHourMs, -kHourMs, std::int64_t{900}, std::int64_t{0}}) {
+      *offset_ms = error_ms;
+      sample_two_machines();
+      expect_true_time();
+    }
+  }
+}
+
+TEST_F(ShardClockTest, OutvotedClockStaysCorrectedWithoutTheThird) {
+  machine_ids_[1] = kLocalMachine;
+  offsets_ms_[0] = 900;
+  for (int round = 0; round < 3; ++round) sample_members();
+  sample_two_machines();
+  EXPECT_TRUE(get_time().is_known);
+  EXPECT_GE(get_time().now_ms, true_ms_);
+  EXPECT_LE(get_time().now_ms, true_ms_ + 3);
+  EXPECT_LE(get_time().confirmed_ms, true_ms_);
+}
+
+TEST_F(ShardClockTest, TimeIsUnknownAfterOneOfTwoMachinesWasSuspended) {
+  machine_ids_[1] = kLocalMachine;
+  sample_two_machines();
+  true_ms_ += 900;
+  local_offset_ms_ = -900;
+  sample_two_machines();
+  EXPECT_FALSE(get_time().is_known);
+}
+
+TEST_F(ShardClockTest, TimeIsUnknownAfterStepsOfBothClocks) {
+  machine_ids_[1] = kLocalMachine;
+  sample_two_machines();
+  local_offset_ms_ = 900;
+  offsets_ms_[0] = -900;
+  sample_two_machines();
+  EXPECT_FALSE(get_time().is_known);
 }
 
 TEST_F(ShardClockTest, TwoClocksWithoutAQuorumKeepWaitingForAThird) {
