@@ -127,6 +127,7 @@ def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     connection = cluster.connect_to_primary()
     new_names = set(connection.execute("COMMAND", "LIST")) - old_names
     edits = [("ACL", "SETUSER", "game", f"-{name.upper()}") for name in new_names]
+    edits += [("ACL", "SETUSER", "game", f) for f in ("requiretoken", "requirewatch", "nolatepops")]
     assert all("finalize-upgrade` first" in str(r) for r in connection.execute_pipeline(edits))
     assert connection.execute("ACL", "SETUSER", "game", *(f"+{name}" for name in old_names)) == "OK"
     cluster.wait_until_healthy()
