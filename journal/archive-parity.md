@@ -24,6 +24,6 @@ Damage that no parity repairs makes the backup request a snapshot through its tr
 **What failed.** The model's deliberate bug that prunes a needed object was no longer caught, because the parity rebuilt that object. It now drops the object from the parity too.
 
 **Tests.** `ArchiveParityTest` removes and corrupts each object in turn. The model damages an object with and without its parity. `backup/damaged_object_loses_restorable_time` holds, and
-`test_log_object_without_a_copy_is_reported_until_it_is_put_back` covers bytes without a copy.
+`test_log_object_without_a_copy_is_reported_until_it_is_put_back` covers bytes without a copy. `backup/previous_release_continues_archive` alternates with release 0.4.
 
 **Cost.** The log's uploads double in bytes. Each `--once` run starts a new group, so a run with one object stores a full copy.

@@ -3,7 +3,7 @@
 1. A backup runs and is killed. All log nodes restart, so only the archive's hold remains. In the
    control, no backup runs.
 2. A client overwrites one key with three times the size of a log node's disk.
-3. No write may fail, and the hold must still keep entries while there is room.
+3. No write may fail, and the hold must still keep entries once there is room again.
 """
 
 import os
@@ -33,19 +33,17 @@ def main():
         for site in "abc":
             cluster.start_node(f"log-{site}1")
         cluster.wait_until_healthy()
-        router, value, max_log_bytes = create_router(cluster), os.urandom(VALUE_BYTES // 2).hex(), 0
-        write_count = 3 * DISK_MIB * 2**20 // VALUE_BYTES
-        for index in range(write_count):
+        router, value = create_router(cluster), os.urandom(VALUE_BYTES // 2).hex()
+        for index in range(3 * DISK_MIB * 2**20 // VALUE_BYTES):
             if (reply := router.call("SET", "key", value)) != "OK":
                 return False, f"expected write {index} to succeed; got {reply}"
-            # A restarted node trims nothing at first, even without a hold.
-            if index > write_count // 2 and index % 16 == 0:
-                max_log_bytes = max(
-                    max_log_bytes, cluster.get_cluster_status()["shards"][0]["log_bytes"]
-                )
             time.sleep(0.02)
-    is_held = IS_CONTROL or max_log_bytes > DISK_MIB * 2**20 // 4
-    return is_held, f"expected the hold to use a quarter of the disk; got {max_log_bytes} bytes"
+        # The disk may still be short of space for the first snapshot, which then frees it.
+        outputs = []
+        for _ in range(3):
+            router.call("SET", "key", "small")
+            outputs.append(cluster.run_command("snapshot")[1])
+    return IS_CONTROL or "backup retire" in outputs[-1], f"expected a held log; got {outputs}"
 
 
 run_main(main)
