@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/space_level.h"
 #include "commands/command_spec.h"
+#include "commands/outcome.h"
 
 namespace keelkv::commands {
 
@@ -116,6 +117,10 @@ class Environment {
   // Announces that every copy needs `byte_count` more bytes to apply the request. Throws a
   // RequestInterruption if they cannot be reserved on this thread.
   virtual void reserve_result_memory(std::size_t /*byte_count*/) {}
+
+  // Call this for an `error` whose cause is the state of the node, and not the command or its data.
+  // If the request then ends with an error, it has `outcome`.
+  virtual void record_refusal(Outcome /*outcome*/, std::string_view /*error*/) {}
 
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}

@@ -66,6 +66,7 @@ void execute_evalsha(CommandContext& context) {
 void check_space_for_script(const CommandContext& context) {
   if (context.environment.get_log_space_level() != SpaceLevel::kAvailable) {
     context.transaction.mark_refused_write();
+    context.environment.record_refusal(Outcome::kOutOfSpace, kLogSpaceError);
     throw_error("{}", kLogSpaceError);
   }
   if (store::KeyspaceReader(context.transaction).count_metadata_keys() >=

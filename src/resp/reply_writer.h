@@ -104,6 +104,10 @@ class ReplyWriter {
   std::string_view get_bytes_since(std::size_t position) const {
     return std::string_view(*buffer_).substr(position);
   }
+  // Returns whether a reply of the type error starts at `position`.
+  bool has_error_at(std::size_t position) const {
+    return get_bytes_since(position).starts_with('-');
+  }
 
  private:
   static constexpr std::size_t kMaxDigitBytes = 20;

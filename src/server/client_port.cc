@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "control/messages.h"
+#include "server/connection/client_socket.h"
 #include "server/worker_offload_thread.h"
 
 namespace keelkv::server {
@@ -22,8 +23,11 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .users = worker.get_user_directory(),
           .settings = worker.get_settings(),
           .data_bytes = node.data_bytes,
+          .scheduler = worker.get_scheduler(),
+          .buffer_totals = node.buffer_totals,
           .node_name = node.self.name,
           .site = node.self.site,
+          .max_output_bytes = node.configuration.server.max_output_bytes,
           .reads_committed_version = node.configuration.server.read_committed_version,
           .offers_early_replies = node.configuration.server.early_replies,
           .detects_suspensions = node.configuration.log.read_mode != ReadMode::kLease,
@@ -32,10 +36,10 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .fan_outs = &node.fan_outs};
 }
 
-bool has_revoked_monitor(const Session& session) {
-  return session.is_monitor() &&
-         (session.get_user() == nullptr ||
-          !session.get_user()->may_run(*session.get_command_table().find_command("monitor")));
+bool has_revoked_monitor(const ClientConnection& connection) {
+  return connection.is_monitor() &&
+         (connection.get_user() == nullptr ||
+          !connection.get_user()->may_run(*connection.get_command_table().find_command("monitor")));
 }
 
 control::CopyAddress make_copy_address(const NodeContext& node, std::uint16_t port_index) {
@@ -62,8 +66,8 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
       period_start_(MonotonicClock::now()) {}
 
 ClientPort::~ClientPort() {
-  get_node().client_count -= sessions_.size();
-  sessions_.clear();
+  get_node().client_count -= connections_.size();
+  connections_.clear();
   set_shard(nullptr);
   copy_.reset();
 }
@@ -92,8 +96,8 @@ void ClientPort::update_listeners() {
   // The number of a closed port may become another's, to which its clients would be redirected in
   // vain while they keep their connections.
   if (std::exchange(view_ports_, ports) == ports) return;
-  for (const auto& [id, session] : sessions_) {
-    if (ports[session->get_view()] == 0) session->close_after_next_reply();
+  for (const auto& [id, connection] : connections_) {
+    if (ports[connection->get_view()] == 0) connection->close_after_next_reply();
   }
 }
 
@@ -112,8 +116,8 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   } else {
     log_info("shard {}: starting a copy on port {}", assignment->shard_id, get_self().port);
     // The new copy may be behind what an earlier copy has shown to these clients.
-    for (const auto& [id, session] : sessions_) {
-      if (has_had_copy_ && session->is_read_only()) session->close_after_replies();
+    for (const auto& [id, connection] : connections_) {
+      if (has_had_copy_ && connection->is_read_only()) connection->close_after_replies();
     }
     has_had_copy_ = true;
     copy_ = std::make_unique<ShardCopy>(*this, *assignment);
@@ -133,35 +137,34 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   end_redirected_subscriptions();
 }
 
-// Once this port has left its topology, GLIDE would try for about 4 s to end each subscription here
-// before it subscribes again. Some other clients would never renew a subscription that was ended.
-bool ClientPort::redirects_subscriptions(const Session& session) {
-  return !get_router().is_gateway(session.get_view()) &&
-         session.get_info().library_name.starts_with("Glide");
+bool ClientPort::redirects_subscriptions(const ClientConnection& connection) {
+  return !get_router().is_gateway(connection.get_view()) &&
+         connection.get_library().needs_ended_subscriptions;
 }
 
-// ioredis subscribes on the new gateway, and keeps its subscriptions on each port that is listed.
-bool ClientPort::redirects_shard_channel(const Session& session, std::string_view channel) {
-  return !get_router().is_gateway(session.get_view()) &&
-         session.get_info().library_name.starts_with("ioredis") &&
-         !get_router().may_forward(get_key_slot(channel), session.get_view());
+bool ClientPort::redirects_shard_channel(const ClientConnection& connection,
+                                         std::string_view channel) {
+  return !get_router().is_gateway(connection.get_view()) &&
+         connection.get_library().needs_closed_shard_subscriber &&
+         !get_router().may_forward(get_key_slot(channel), connection.get_view());
 }
 
 void ClientPort::end_redirected_subscriptions() {
   using enum SubscriptionKind;
   if (get_subscriptions().is_empty()) return;
-  for (const auto& [id, session] : sessions_) {
-    if (!session->has_subscriptions() || get_router().is_gateway(session->get_view())) continue;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->has_subscriptions() || get_router().is_gateway(connection->get_view()))
+      continue;
     // After a mere confirmation, ioredis would not subscribe again if it read an old topology.
-    for (const std::string_view channel : session->get_subscriptions(kShardChannel)) {
-      if (redirects_shard_channel(*session, channel)) session->close_after_replies();
+    for (const std::string_view channel : connection->get_subscriptions(kShardChannel)) {
+      if (redirects_shard_channel(*connection, channel)) connection->close_after_replies();
     }
-    if (!redirects_subscriptions(*session)) continue;
+    if (!redirects_subscriptions(*connection)) continue;
     for (const SubscriptionKind kind : {kShardChannel, kChannel, kPattern}) {
-      while (!session->get_subscriptions(kind).empty())
-        unsubscribe(*session, kind, *session->get_subscriptions(kind).begin());
+      while (!connection->get_subscriptions(kind).empty())
+        unsubscribe(*connection, kind, *connection->get_subscriptions(kind).begin());
     }
-    session->wake();
+    connection->wake();
   }
 }
 
@@ -181,26 +184,29 @@ void ClientPort::apply_state(const SharedState& previous) {
 
 void ClientPort::apply_users() {
   get_primary_streams().apply_users();
-  for (const auto& [id, session] : sessions_) {
-    if (!session->apply_users() || has_revoked_monitor(*session)) session->close_after_replies();
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->apply_users() || has_revoked_monitor(*connection))
+      connection->close_after_replies();
   }
   schedule_retry_of_blocked_commands();
 }
 
-void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
+void ClientPort::confirm_users(std::uint64_t session_id, Duration timeout) {
   get_node().control_plane->confirm_topology(
-      timeout, [post = worker_.make_session_poster(index_, client_id)](bool is_confirmed) {
+      timeout, [post = make_session_poster(session_id)](bool is_confirmed) {
         post([is_confirmed](Session& session) { session.handle_confirmation(is_confirmed); });
       });
 }
 
-void ClientPort::confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
+void ClientPort::confirm_fan_out(std::uint64_t session_id, const FanOutKey& key,
                                  shard::MoveId move_id) {
-  const Duration age = MonotonicClock::now() - find_client(client_id)->get_info().created_at;
+  const Duration age = MonotonicClock::now() - find_session(session_id)->get_info().created_at;
   get_node().control_plane->confirm_fan_out(
       {key.client_host, key.command, move_id, static_cast<std::uint64_t>(age / 1ms)},
-      [post = worker_.make_session_poster(index_, client_id), move_id](bool is_confirmed) {
-        post([=](Session& session) { session.handle_fan_out_confirmation(move_id, is_confirmed); });
+      [post = make_session_poster(session_id), move_id](bool is_confirmed) {
+        post([=](Session& session) {
+          session.find_connection()->get_fan_out_guard().handle_confirmation(move_id, is_confirmed);
+        });
       });
 }
 
@@ -213,8 +219,9 @@ void ClientPort::deliver_message(const Message& message) {
 }
 
 void ClientPort::close_subscribers() const {
-  for (const auto& [id, session] : sessions_) {
-    if (session->has_subscriptions() || session->is_monitor()) session->close_after_replies();
+  for (const auto& [id, connection] : connections_) {
+    if (connection->has_subscriptions() || connection->is_monitor())
+      connection->close_after_replies();
   }
 }
 
@@ -222,8 +229,23 @@ Link* ClientPort::find_link(const std::string& node_name) {
   return get_worker().get_links().find_link(node_name, find_shard()->get_id());
 }
 
-std::unique_ptr<ClientExecutor> ClientPort::make_forwarded_executor() {
-  return std::make_unique<Session>(*this, get_node().next_client_id++);
+// A port exists for as long as the loop of its worker runs tasks.
+std::function<void(PortExecutor::SessionTask)> ClientPort::make_session_poster(
+    std::uint64_t session_id) {
+  return [this, session_id, mailbox = worker_.get_loop().get_mailbox()](SessionTask task) {
+    mailbox->post([this, session_id, task = std::move(task)]() mutable {
+      if (Session* session = find_session(session_id)) task(*session);
+    });
+  };
+}
+
+void ClientPort::run_short_task(std::function<void()> task) {
+  get_node().short_task_pool.submit((2 * index_) + 1, std::move(task));
+}
+
+void ClientPort::record_redirection(std::uint64_t session_id, Slot slot) {
+  if (WorkerShutdown* shutdown = worker_.find_shutdown())
+    shutdown->get_redirections().record_redirection(session_id, slot, MonotonicClock::now());
 }
 
 // Connecting to every copy in advance keeps the handshakes out of a failover.
@@ -235,7 +257,7 @@ void ClientPort::prepare_links() {
 }
 
 void ClientPort::apply_settings() {
-  for (const auto& [id, session] : sessions_) session->refresh_input_limits();
+  for (const auto& [id, connection] : connections_) connection->refresh_input_limits();
   update_key_observer();
 }
 
@@ -271,30 +293,62 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
   }
   if (misses_messages()) close_subscribers();
   update_key_observer();
-  if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
+  if (get_settings().idle_timeout > Duration::zero()) close_idle_connections(now);
   free_idle_buffers(now);
   listeners_.retry_failed_ports();
 }
 
-void ClientPort::close_idle_sessions(MonotonicTime now) {
-  for (const auto& [id, session] : sessions_) {
-    if (session->measure_idle_time(now) > get_settings().idle_timeout && session->can_execute() &&
-        !session->has_forwarded_request() && !session->is_waiting() && !session->is_monitor() &&
-        session->get_output().get_gate().is_empty() && !session->has_subscriptions() &&
+void ClientPort::close_idle_connections(MonotonicTime now) {
+  for (const auto& [id, connection] : connections_) {
+    if (connection->measure_idle_time(now) > get_settings().idle_timeout &&
+        connection->can_execute() && !connection->has_forwarded_request() &&
+        !connection->is_waiting() && !connection->is_monitor() &&
+        connection->get_output().get_gate().is_empty() && !connection->has_subscriptions() &&
         !get_pause().is_active()) {
-      session->close_after_input();
+      connection->close_after_input();
     }
+  }
+}
+
+// Several calls visit each session, because a forwarded one has to wait for its gateway's call.
+void ClientPort::free_idle_buffers(MonotonicTime now) {
+  for (const auto& [id, session] : get_sessions()) {
+    const Duration idle_duration = now - session->get_last_request_time();
+    if (idle_duration >= 1s && idle_duration < 5s) session->free_empty_buffers();
+  }
+}
+
+void ClientPort::evict_slow_sessions(MonotonicTime now, std::uint64_t needed_bytes) {
+  const MemoryBudget& budget = get_node().memory_budget;
+  std::int64_t missing_bytes =
+      static_cast<std::int64_t>(needed_bytes) - budget.get_available_bytes(MemoryUse::kRead);
+  if (missing_bytes <= 0) return;
+  const bool is_urgent = needed_bytes > 0 || budget.needs_lent_memory();
+  std::multimap<std::pair<bool, std::size_t>, Session*, std::greater<>> candidates;
+  for (const auto& [id, session] : get_sessions()) {
+    if (session->get_reserved_bytes() == 0) continue;
+    const bool is_stalled = session->check_stall(now);
+    if (session->is_slow(now) && (is_stalled || is_urgent)) {
+      candidates.emplace(std::pair(is_stalled, session->get_reserved_bytes()), session);
+    }
+  }
+  for (const auto& [rank, session] : candidates) {
+    if (missing_bytes <= 0) break;
+    missing_bytes -= static_cast<std::int64_t>(session->get_reserved_bytes());
+    session->abort_at_limit(fmt::format("its {} buffered bytes {}, and the node is at max_memory",
+                                        session->get_reserved_bytes(),
+                                        rank.first ? "do not move" : "move too slowly"));
   }
 }
 
 void ClientPort::close_sessions_after_next_reply() {
   listeners_.close_all();
-  for (const auto& [id, session] : sessions_) session->close_after_next_reply();
+  for (const auto& [id, connection] : connections_) connection->close_after_next_reply();
 }
 
 void ClientPort::close_sessions() {
   resume_clients();
-  for (const auto& [id, session] : sessions_) session->close_after_input();
+  for (const auto& [id, connection] : connections_) connection->close_after_input();
 }
 
 void ClientPort::handle_shard_change() {
@@ -314,17 +368,20 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
     return;
   }
   if (client_count <= max_clients) ++get_statistics().accepted_connection_count;
-  const std::uint64_t id = node.next_client_id++;
+  const std::uint64_t id = allocate_session_id();
   std::string address = io::format_endpoint(io::get_remote_endpoint(socket.get()));
-  auto session = std::make_unique<Session>(*this, id, std::move(socket));
-  session->get_info().address = std::move(address);
-  session->set_view(view);
-  if (view != control::kDirectView) session->use_gateway();
-  if (client_count > max_clients) session->require_operator();
+  auto connection = std::make_unique<ClientConnection>(*this, id, [&](io::StreamHandler& handler) {
+    return std::make_unique<ClientSocket>(worker_.get_exchange(), id, std::move(socket), handler,
+                                          io::StreamOptions{.tls = node.client_tls});
+  });
+  connection->get_info().address = std::move(address);
+  connection->set_view(view);
+  if (view != control::kDirectView) connection->use_gateway();
+  if (client_count > max_clients) connection->require_operator(worker_.get_loop());
   count_client(view);
   // Until a confirmation, a password that is set later could not be told from one that was missed.
-  if (session->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});
-  sessions_.emplace_hint(sessions_.end(), id, std::move(session));
+  if (connection->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});
+  connections_.emplace_hint(connections_.end(), id, std::move(connection));
 }
 
 // The other nodes must know of a substitute's clients before the copy in their site returns.
@@ -340,23 +397,19 @@ void ClientPort::count_client(control::ViewId view) {
   }
 }
 
-Session* ClientPort::find_session(std::uint64_t id) const {
-  const auto entry = sessions_.find(id);
-  return entry == sessions_.end() ? nullptr : entry->second.get();
+void ClientPort::destroy_connection(std::uint64_t id) {
+  if (const ClientConnection* connection = find_connection(id))
+    view_usage_.remove_client(connection->get_view());
+  get_node().client_count -= connections_.erase(id);
 }
 
-void ClientPort::destroy_session(std::uint64_t id) {
-  if (const Session* session = find_session(id)) view_usage_.remove_client(session->get_view());
-  get_node().client_count -= sessions_.erase(id);
-}
-
-void ClientPort::schedule_session_destruction(std::uint64_t id) {
-  aborted_session_ids_.push_back(id);
+void ClientPort::schedule_connection_destruction(std::uint64_t id) {
+  aborted_connection_ids_.push_back(id);
   deferred_work_hook_.schedule();
 }
 
 void ClientPort::handle_deferred_work() {
-  for (const std::uint64_t id : std::exchange(aborted_session_ids_, {})) destroy_session(id);
+  for (const std::uint64_t id : std::exchange(aborted_connection_ids_, {})) destroy_connection(id);
   run_deferred_work();
 }
 

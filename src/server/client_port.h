@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "server/connection/client_connection.h"
 #include "server/executor/port_executor.h"
 #include "server/port_listeners.h"
-#include "server/session.h"
 #include "server/shard_copy.h"
 #include "server/view_usage.h"
 #include "server/worker.h"
@@ -19,7 +19,7 @@ namespace keelkv::server {
 
 class ClientPort final : public PortExecutor {
  public:
-  using SessionMap = std::map<std::uint64_t, std::unique_ptr<Session>>;
+  using ConnectionMap = std::map<std::uint64_t, std::unique_ptr<ClientConnection>>;
 
   ClientPort(Worker& worker, std::uint16_t port_index);
   ~ClientPort() override;
@@ -36,9 +36,9 @@ class ClientPort final : public PortExecutor {
   // Disconnects stalled clients, the largest first, until the memory budget has `needed_bytes`. If
   // a write needs the memory, it continues with those that are only slow.
   void evict_slow_sessions(MonotonicTime now, std::uint64_t needed_bytes = 0);
-  // Stops listening, and calls Session::close_after_next_reply() of each session.
+  // Stops listening, and calls ClientConnection::close_after_next_reply() of each connection.
   void close_sessions_after_next_reply();
-  // Closes each session once it has answered the requests received so far.
+  // Closes each connection once it has answered the requests received so far.
   void close_sessions();
 
   // --- Surroundings ---
@@ -57,22 +57,18 @@ class ClientPort final : public PortExecutor {
   // Follows a change of the copy's role or slots, or a rollback.
   void handle_shard_change();
 
-  // --- Sessions ---
+  // --- Connections ---
 
-  const SessionMap& get_sessions() const { return sessions_; }
-  Session* find_session(std::uint64_t id) const;
-  void destroy_session(std::uint64_t id);
-  void schedule_session_destruction(std::uint64_t id);
+  const ConnectionMap& get_connections() const { return connections_; }
 
   // --- Pub/Sub ---
 
-  // Both write the confirmation to the session.
-  void subscribe(Session& session, SubscriptionKind kind, std::string_view name);
-  void unsubscribe(Session& session, SubscriptionKind kind, std::string_view name);
-  void unsubscribe_all(Session& session);
-  // Returns whether `session` must subscribe on its site's present gateway instead.
-  bool redirects_subscriptions(const Session& session);
-  bool redirects_shard_channel(const Session& session, std::string_view channel);
+  // Both write the confirmation to the connection.
+  void subscribe(ClientConnection& connection, SubscriptionKind kind, std::string_view name);
+  void unsubscribe(ClientConnection& connection, SubscriptionKind kind, std::string_view name);
+  // Returns whether `connection` must subscribe on its site's present gateway instead.
+  bool redirects_subscriptions(const ClientConnection& connection);
+  bool redirects_shard_channel(const ClientConnection& connection, std::string_view channel);
   // Data nodes send their messages only to the nodes of the cluster map.
   bool misses_messages() const {
     return get_topology().is_initialized && !get_topology().is_member;
@@ -103,9 +99,16 @@ class ClientPort final : public PortExecutor {
   std::unique_ptr<RemoteReservation> open_log_reservation() override;
   void send_messages(std::vector<Message> messages) override;
   Link* find_link(const std::string& node_name) override;
-  std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
-  void confirm_users(std::uint64_t client_id, Duration timeout) override;
-  void confirm_fan_out(std::uint64_t client_id, const FanOutKey& key,
+  std::uint64_t allocate_session_id() override { return get_node().next_client_id++; }
+  ReadRound get_read_round() const override { return worker_.get_log_client().get_read_round(); }
+  std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) override;
+  void run_short_task(std::function<void()> task) override;
+  void destroy_connection(std::uint64_t id) override;
+  void schedule_connection_destruction(std::uint64_t id) override;
+  void record_redirection(std::uint64_t session_id, Slot slot) override;
+  void handle_subscription_change() override;
+  void confirm_users(std::uint64_t session_id, Duration timeout) override;
+  void confirm_fan_out(std::uint64_t session_id, const FanOutKey& key,
                        shard::MoveId move_id) override;
 
   void apply_users();
@@ -116,7 +119,7 @@ class ClientPort final : public PortExecutor {
   void accept_connection(control::ViewId view, io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
-  void close_idle_sessions(MonotonicTime now);
+  void close_idle_connections(MonotonicTime now);
   void free_idle_buffers(MonotonicTime now);
   void deliver_forwarded_event(Message event);
   void unsubscribe_from_moved_channels();
@@ -139,15 +142,17 @@ class ClientPort final : public PortExecutor {
   ViewUsage view_usage_;
   io::IterationHook deferred_work_hook_;
   io::Timer deferred_work_timer_;
-  std::vector<std::uint64_t> aborted_session_ids_;
+  std::vector<std::uint64_t> aborted_connection_ids_;
   MonotonicTime period_start_;
   std::uint64_t period_start_command_count_ = 0;
   std::uint64_t commands_per_second_ = 0;
-  SessionMap sessions_;
+  ConnectionMap connections_;
 };
 
+inline ClientPort& Session::get_port() const { return static_cast<ClientPort&>(port_); }
+
 // Writes the push that confirms a subscription or its end. `name` is empty if nothing was ended.
-void write_subscription_reply(Session& session, SubscriptionKind kind, bool is_subscribe,
-                              std::optional<std::string_view> name);
+void write_subscription_reply(ClientConnection& connection, SubscriptionKind kind,
+                              bool is_subscribe, std::optional<std::string_view> name);
 
 }  // namespace keelkv::server

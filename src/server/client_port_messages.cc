@@ -2,13 +2,13 @@
 
 namespace keelkv::server {
 
-void write_subscription_reply(Session& session, SubscriptionKind kind, bool is_subscribe,
-                              std::optional<std::string_view> name) {
+void write_subscription_reply(ClientConnection& connection, SubscriptionKind kind,
+                              bool is_subscribe, std::optional<std::string_view> name) {
   constexpr std::string_view kPrefixes[] = {"", "p", "s"};
-  const auto count_subscriptions = [&session](SubscriptionKind counted_kind) {
-    return session.get_subscriptions(counted_kind).size();
+  const auto count_subscriptions = [&connection](SubscriptionKind counted_kind) {
+    return connection.get_subscriptions(counted_kind).size();
   };
-  resp::ReplyWriter& reply = session.get_reply();
+  resp::ReplyWriter& reply = connection.get_reply();
   reply.write_push_header(3);
   reply.write_bulk_string(
       fmt::format("{}{}subscribe", kPrefixes[std::to_underlying(kind)], is_subscribe ? "" : "un"));
@@ -19,42 +19,42 @@ void write_subscription_reply(Session& session, SubscriptionKind kind, bool is_s
                                 count_subscriptions(SubscriptionKind::kPattern));
 }
 
-void ClientPort::subscribe(Session& session, SubscriptionKind kind, std::string_view name) {
-  get_subscriptions().subscribe(session, kind, name);
+void ClientPort::subscribe(ClientConnection& connection, SubscriptionKind kind,
+                           std::string_view name) {
+  get_subscriptions().subscribe(connection, kind, name);
   worker_.set_has_subscribers(*this, true);
   update_key_observer();
-  write_subscription_reply(session, kind, true, name);
+  write_subscription_reply(connection, kind, true, name);
 }
 
-void ClientPort::unsubscribe(Session& session, SubscriptionKind kind, std::string_view name) {
+void ClientPort::unsubscribe(ClientConnection& connection, SubscriptionKind kind,
+                             std::string_view name) {
   const std::string stable_name(name);  // `name` may point into the subscription.
-  get_subscriptions().unsubscribe(session, kind, stable_name);
-  worker_.set_has_subscribers(*this, !get_subscriptions().is_empty());
-  write_subscription_reply(session, kind, false, stable_name);
+  get_subscriptions().unsubscribe(connection, kind, stable_name);
+  handle_subscription_change();
+  write_subscription_reply(connection, kind, false, stable_name);
 }
 
-void ClientPort::unsubscribe_all(Session& session) {
-  if (!session.has_subscriptions()) return;
-  get_subscriptions().unsubscribe_all(session);
+void ClientPort::handle_subscription_change() {
   worker_.set_has_subscribers(*this, !get_subscriptions().is_empty());
 }
 
 // The unsolicited confirmation makes a client subscribe again, at the slot's new owner.
 void ClientPort::unsubscribe_from_moved_channels() {
   constexpr SubscriptionKind kKind = SubscriptionKind::kShardChannel;
-  std::vector<std::pair<Session*, std::string>> moved_subscriptions;
+  std::vector<std::pair<ClientConnection*, std::string>> moved_subscriptions;
   for (const auto& [channel, subscribers] : get_subscriptions().get_subscribers(kKind)) {
     const Slot slot = get_key_slot(channel);
     if (owns_slot(slot)) continue;
     for (Subscriber* subscriber : subscribers) {
-      auto* const session = static_cast<Session*>(subscriber);
-      if (!get_router().serves_channels(slot, session->get_view()))
-        moved_subscriptions.emplace_back(session, channel);
+      auto* const connection = static_cast<ClientConnection*>(subscriber);
+      if (!get_router().serves_channels(slot, connection->get_view()))
+        moved_subscriptions.emplace_back(connection, channel);
     }
   }
-  for (const auto& [session, channel] : moved_subscriptions) {
-    unsubscribe(*session, kKind, channel);
-    session->wake();
+  for (const auto& [connection, channel] : moved_subscriptions) {
+    unsubscribe(*connection, kKind, channel);
+    connection->wake();
   }
 }
 

@@ -72,7 +72,7 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
             data.compressed_logical_bytes);
   add_gauge("keelkv_shard_commit_p99_seconds", "99th percentile of the commit wait, over 5 s.",
             to_seconds(status.commit_latency_p99));
-  add_gauge("keelkv_shard_connections", "Client connections.", port.get_sessions().size());
+  add_gauge("keelkv_shard_connections", "Client connections.", port.get_connections().size());
   for (const auto& [node, offset_ms] :
        log::measure_clock_offsets(log_session, shard.get_options().node_name)) {
     metrics.add_gauge(

@@ -15,6 +15,7 @@
 #include "io/peer_channel.h"
 #include "io/thread_pool.h"
 #include "log/client/lease_table.h"
+#include "server/buffer_account.h"
 #include "server/fan_out_registry.h"
 
 namespace keelkv::io {
@@ -69,15 +70,12 @@ struct NodeContext {
       0;  // This part of `data_bytes` is in open record groups.
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
-  std::atomic<std::uint64_t> session_count = 0;  // This includes the forwarded clients.
   std::atomic<bool> is_near_memory_limit = false;
   std::atomic<std::size_t> defragmenting_worker_count = 0;
   std::atomic<std::uint64_t> fragmented_bytes = 0;
   std::atomic<std::uint64_t> defragmented_bytes = 0;  // Defragmentation has moved this much.
   std::atomic<bool> is_exiting = false;  // Databases are then left to the operating system.
-  // This sums the buffers of the sessions that exceed Session::kLargeBufferBytes.
-  std::atomic<std::int64_t> large_buffer_bytes = 0;
-  std::atomic<std::int64_t> large_buffer_count = 0;
+  BufferTotals buffer_totals{configuration.server.max_client_buffer_bytes};
 
   // These run the tasks of shard::ShardHost::run_task(), which use the members above.
   io::FairThreadPool long_task_pool{"long-task", std::max<std::size_t>(self.worker_count, 4)};

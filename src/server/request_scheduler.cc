@@ -1,7 +1,7 @@
 #include "server/request_scheduler.h"
 
 #include "resp/numbers.h"
-#include "server/client_port.h"
+#include "server/connection/client_connection.h"
 #include "store/key_prefetcher.h"
 
 namespace keelkv::server {
@@ -40,23 +40,18 @@ commands::Arguments get_script_keys(const commands::CommandSpec& spec,
 Session& take_first_session(auto& sessions) {
   Session& session = sessions.front();
   sessions.pop_front();
-  if (!sessions.empty()) store::prefetch_bytes(&sessions.front(), sizeof(Session));
+  if (!sessions.empty()) store::prefetch_bytes(&sessions.front(), sizeof(ClientConnection));
   return session;
 }
 
 }  // namespace
 
-RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table,
-                                   Duration write_timeout, std::function<void()> flush_links)
-    : loop_(loop),
-      table_(table),
-      flush_links_(std::move(flush_links)),
-      slice_hook_(loop, [this] { run_slice(); }),
-      wakeup_hook_(loop, [this] { run_wakeups(); }),
-      shedder_(write_timeout) {}
+RequestScheduler::RequestScheduler(Host& host, const commands::CommandTable& table,
+                                   Duration write_timeout, io::SocketWaitSampler* sampler)
+    : host_(host), table_(table), tracer_(sampler), shedder_(write_timeout) {}
 
 void RequestScheduler::age_queued_requests() {
-  shedder_.start_tick(MonotonicClock::now());
+  shedder_.start_tick(host_.read_clock());
   // An overloaded worker gives new connections few turns. Those with much input are no handshakes.
   keyless_sessions_.remove_and_dispose_if(
       [](const Session& session) { return session.get_input().get_size() > kMaxHandshakeBytes; },
@@ -76,32 +71,23 @@ void RequestScheduler::age_queued_requests() {
   shedder_.finish_tick();
 }
 
-void RequestScheduler::run_slice() {
-  // A second slice would delay the output of the first.
-  const std::uint64_t iteration_index = loop_.get_iteration_index();
-  if (std::exchange(slice_iteration_index_, iteration_index) == iteration_index) {
-    return slice_hook_.schedule_next_iteration();
-  }
-  const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
-  const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
+void RequestScheduler::run_slice(MonotonicTime busy_since) {
+  const MonotonicTime waiting_since = std::min(backlog_time_, busy_since);
+  const Duration fair_share = (host_.read_clock() - waiting_since) / 2;
   run_wakeups();
   run_sessions(overdue_sessions_, kMaxExtendedSliceDuration);
   // Long slices would leave the input in the kernel, where it can be neither aged nor refused.
   const Duration max_duration =
       shedder_.is_shedding() ? kMaxOverloadedSliceDuration : kMaxExtendedSliceDuration;
   run_sessions(forwarding_sessions_, is_overloaded() ? max_duration : kMaxSliceDuration);
-  flush_links_();
+  host_.flush_links();
   run_ready_sessions(std::clamp(std::max(fair_share, compute_overloaded_duration()),
                                 kMaxSliceDuration, max_duration));
   run_keyless_sessions();
   run_wakeups();
-  backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : MonotonicClock::now();
+  backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : host_.read_clock();
   ++slice_index_;
   tracer_.finish_slice();
-  slice_hook_.cancel();
-  if (!ready_sessions_.empty() || !forwarding_sessions_.empty() || !keyless_sessions_.empty() ||
-      !overdue_sessions_.empty())
-    slice_hook_.schedule_next_iteration();
 }
 
 Duration RequestScheduler::compute_overloaded_duration() const {
@@ -120,7 +106,7 @@ void RequestScheduler::run_wakeups() {
 
 void RequestScheduler::run_sessions(ReadyList& sessions, Duration max_duration) {
   if (sessions.empty()) return;
-  MonotonicTime now = MonotonicClock::now();
+  MonotonicTime now = host_.read_clock();
   for (const MonotonicTime deadline = now + max_duration; !sessions.empty() && now < deadline;) {
     parse_batch(sessions);
     execute_batch(sessions, deadline, now);
@@ -133,25 +119,20 @@ void RequestScheduler::parse_batch(ReadyList& sessions) {
 
 void RequestScheduler::run_ready_sessions(Duration max_duration) {
   if (ready_sessions_.empty()) return;
-  MonotonicTime now = MonotonicClock::now();
+  MonotonicTime now = host_.read_clock();
   for (const MonotonicTime deadline = now + max_duration;
        !ready_sessions_.empty() && now < deadline;) {
     parse_batch(ready_sessions_);
     execute_batch(ready_sessions_, deadline, now);
-    if (!ready_sessions_.empty()) start_confirmation();
+    // All requests of the slice have arrived, so a confirmation that is sent now covers those that
+    // have yet to execute. After a short slice it instead shares a write with the appends.
+    if (!ready_sessions_.empty()) host_.start_confirmation();
   }
-}
-
-// All requests of the slice have arrived, so a confirmation that is sent now covers those that have
-// yet to execute. After a short slice it instead shares a write with the appends.
-void RequestScheduler::start_confirmation() {
-  log::LogClient& log_client = ready_sessions_.front().get_port().get_worker().get_log_client();
-  if (log_client.send_confirmation_requests()) loop_.flush_urgent_streams();
 }
 
 void RequestScheduler::run_keyless_sessions() {
   if (keyless_sessions_.empty()) return;
-  MonotonicTime now = MonotonicClock::now();
+  MonotonicTime now = host_.read_clock();
   const MonotonicTime deadline = now + kMaxKeylessSliceDuration;
   for (std::size_t turn_count = 0;
        turn_count < kMaxKeylessTurnCount && !keyless_sessions_.empty() && now < deadline;
@@ -165,7 +146,7 @@ void RequestScheduler::execute_batch(ReadyList& sessions, MonotonicTime deadline
                                      MonotonicTime& now) {
   prefetched_request_count_ = 0;
   refreshed_port_ = nullptr;
-  now = MonotonicClock::now();
+  now = host_.read_clock();
   // Short requests finish their batch, which is cheaper than parsing them again.
   deadline = std::max(deadline, now + kMaxTurnDuration);
   auto turn = turns_.begin();
@@ -193,8 +174,8 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   Turn turn{.session = &session, .first_request_index = requests_.size()};
   RequestBuffer& input = session.get_input();
   input.prefetch();
-  shard::Shard* const shard =
-      session.find_gateway_client() == nullptr ? session.get_port().find_shard() : nullptr;
+  PortExecutor& port = session.get_port_executor();
+  shard::Shard* const shard = session.only_forwards() ? nullptr : port.find_shard();
   // AUTH raises the size limits of the requests that follow it. A request that has been waiting
   // often has to wait again, and shed_requests() parses for itself.
   const bool is_single =
@@ -214,48 +195,42 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
     const commands::Arguments arguments = std::span(arguments_).subspan(first_index);
     const commands::CommandSpec* spec =
         arguments.empty() ? nullptr : table_.resolve_command(arguments);
-    Request& request = requests_.emplace_back();
+    ParsedRequest& request = requests_.emplace_back();
     request.spec = spec;
     request.first_argument_index = first_index;
     request.argument_count = arguments.size();
     request.byte_count = result.byte_count;
     if (spec == nullptr || spec->handler == nullptr) continue;
-    store::prefetch_line(&session.get_port().get_statistics().commands[spec->index]);
+    store::prefetch_line(&port.get_statistics().commands[spec->index]);
     request.shard = shard;
     if (spec->keys.first == 1) request.location = store::locate_key(arguments[1]);
   }
   if (!input.has_unparsed_bytes()) turn.next_status = resp::ParseStatus::kIncomplete;
   turn.end_request_index = requests_.size();
-  if (const GatewayClient* client = session.find_gateway_client()) {
-    store::prefetch_bytes(client, sizeof(GatewayClient));
-  } else {
-    session.get_output().get_gate().prefetch_buffers(requests_.size() - turn.first_request_index);
-  }
+  session.prefetch_buffers(requests_.size() - turn.first_request_index);
   turns_.push_back(turn);
 }
 
 void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   Session& session = *turn.session;
   // A READONLY in this turn enables local reads, which refresh the time themselves.
-  if (!only_forwards(session) &&
-      std::exchange(refreshed_port_, &session.get_port()) != &session.get_port()) {
-    session.get_port().refresh_shard_time();
-  }
+  PortExecutor& port = session.get_port_executor();
+  if (!session.only_forwards() && std::exchange(refreshed_port_, &port) != &port)
+    port.refresh_shard_time();
   const MonotonicTime deadline = now + kMaxTurnDuration;
   if (session.trace) [[unlikely]] {
     RequestTracer::begin_turn(session, now);
   }
   if (session.is_blocked()) [[unlikely]] {
-    session.continue_blocked_command();
-    now = MonotonicClock::now();
+    session.get_executor().continue_blocked_command();
+    now = host_.read_clock();
   }
   std::size_t index = turn.first_request_index;
   for (; index < turn.end_request_index && now < deadline && session.can_execute(); ++index) {
     if (index >= prefetched_request_count_) prefetch_keys(index);
-    const Request& request = requests_[index];
+    const ParsedRequest& request = requests_[index];
     const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
                                         request.argument_count);
-    const store::KeyLocation* location = request.location ? &*request.location : nullptr;
     const bool is_marked = session.get_input().is_marked(request.byte_count);
     if (!is_marked) {
       session.forget_earlier_waits();
@@ -264,10 +239,11 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
       session.get_input().consume(request.byte_count);
       return shed_requests(session, now);
     }
-    const bool is_consumed =
-        arguments.empty() ? session.execute_large_request(now)
-                          : session.execute_request(request.spec, arguments, location, now,
-                                                    session.get_input().peek(request.byte_count));
+    ClientRequest client_request{request.spec, arguments,
+                                 request.location ? &*request.location : nullptr,
+                                 session.get_input().peek(request.byte_count)};
+    const bool is_consumed = arguments.empty() ? session.execute_large_request(now)
+                                               : session.execute_request(client_request, now);
     if (!is_consumed) {
       // Clock samples that are requested from now on also serve the requests behind this one.
       if (!is_marked) session.get_input().mark_bytes();
@@ -306,7 +282,7 @@ void RequestScheduler::shed_requests(Session& session, MonotonicTime& now) {
     session.ready_hook.unlink();
     select_queue(session).push_front(session);
   }
-  now = MonotonicClock::now();
+  now = host_.read_clock();
   if (session.trace) tracer_.finish_turn(session, /*is_input_exhausted=*/false);
   session.finish_turn(/*is_input_exhausted=*/false);
 }
@@ -318,7 +294,8 @@ void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
       remaining_count < kPrefetchRequestCount * 3 / 2 ? remaining_count : kPrefetchRequestCount;
   prefetched_request_count_ = first_request_index + window_size;
   store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
-  for (const Request& request : std::span(requests_).subspan(first_request_index, window_size)) {
+  for (const ParsedRequest& request :
+       std::span(requests_).subspan(first_request_index, window_size)) {
     store::Database* const database =
         request.shard == nullptr ? nullptr : request.shard->find_database();
     if (database == nullptr) continue;

@@ -5,7 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "io/event_loop.h"
 #include "server/load_shedder.h"
 #include "server/session.h"
 
@@ -39,9 +38,33 @@ class RequestScheduler {
   static constexpr std::size_t kMaxKeylessTurnCount = 16;
   static constexpr std::size_t kPrefetchRequestCount = 32;
 
-  // `flush_links` sends what sessions have queued for gateways and primaries.
-  RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table, Duration write_timeout,
-                   std::function<void()> flush_links);
+  // Represents the event loop.
+  class Host {
+   public:
+    virtual ~Host() = default;
+
+    virtual MonotonicTime read_clock() const = 0;
+    // These ask for one call of run_slice() and of run_wakeups(), after the iteration's input.
+    virtual void schedule_slice() = 0;
+    virtual void schedule_wakeups() = 0;
+    // Sends what sessions have queued for gateways and primaries.
+    virtual void flush_links() = 0;
+    // Sends the lease confirmations that replies wait for.
+    virtual void start_confirmation() = 0;
+  };
+
+  // `sampler` is null without sockets.
+  RequestScheduler(Host& host, const commands::CommandTable& table, Duration write_timeout,
+                   io::SocketWaitSampler* sampler);
+
+  // The host has been busy since `busy_since`. If has_ready_sessions() holds afterwards, it runs
+  // another slice once it has sent its output and read its input.
+  void run_slice(MonotonicTime busy_since);
+  bool has_ready_sessions() const {
+    return !ready_sessions_.empty() || !forwarding_sessions_.empty() ||
+           !keyless_sessions_.empty() || !overdue_sessions_.empty();
+  }
+  void run_wakeups();
 
   // Both are idempotent, and only queue the session.
   void schedule_turn(Session& session) {
@@ -49,11 +72,11 @@ class RequestScheduler {
       session.ready_slice_index = slice_index_;
       select_queue(session).push_back(session);
     }
-    slice_hook_.schedule();
+    host_.schedule_slice();
   }
   void schedule_wakeup(Session& session) {
     if (!session.wakeup_hook.is_linked()) woken_sessions_.push_back(session);
-    wakeup_hook_.schedule();
+    host_.schedule_wakeups();
   }
 
   // Call this after each tick of the shards, which wakes the writes that wait for backlog space.
@@ -70,7 +93,7 @@ class RequestScheduler {
 
   using ReadyList = SessionList<&Session::ready_hook>;
 
-  struct Request {
+  struct ParsedRequest {
     const commands::CommandSpec* spec = nullptr;
     shard::Shard* shard = nullptr;  // It is null if there is nothing to prefetch.
     std::size_t first_argument_index = 0;
@@ -87,9 +110,6 @@ class RequestScheduler {
     resp::ParseStatus next_status = resp::ParseStatus::kComplete;
   };
 
-  static bool only_forwards(const Session& session) {
-    return session.find_gateway_client() != nullptr && !session.is_read_only();
-  }
   static bool has_overdue_request(Session& session) {
     return session.get_wait_limit().is_overdue() && session.get_input().is_marked(1);
   }
@@ -98,15 +118,12 @@ class RequestScheduler {
       return overdue_sessions_;
     }
     if (!session.has_used_key()) return keyless_sessions_;
-    return only_forwards(session) ? forwarding_sessions_ : ready_sessions_;
+    return session.only_forwards() ? forwarding_sessions_ : ready_sessions_;
   }
 
-  void run_slice();
   Duration compute_overloaded_duration() const;
-  void run_wakeups();
   void run_sessions(ReadyList& sessions, Duration max_duration);
   void run_ready_sessions(Duration max_duration);
-  void start_confirmation();
   void run_keyless_sessions();
   void execute_batch(ReadyList& sessions, MonotonicTime deadline, MonotonicTime& now);
   static void postpone_turns(std::span<const Turn> turns, ReadyList& sessions);
@@ -116,13 +133,9 @@ class RequestScheduler {
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);
 
-  io::EventLoop& loop_;
+  Host& host_;
   const commands::CommandTable& table_;
-  const std::function<void()> flush_links_;
-  io::IterationHook slice_hook_;
-  io::IterationHook wakeup_hook_;
-  std::uint64_t slice_iteration_index_ = 0;  // The latest slice ran in this iteration of the loop.
-  RequestTracer tracer_{loop_};
+  RequestTracer tracer_;
   LoadShedder shedder_;
   ReadyList ready_sessions_;
   ReadyList forwarding_sessions_;
@@ -136,10 +149,10 @@ class RequestScheduler {
 
   // This is the batch.
   std::vector<Turn> turns_;
-  std::vector<Request> requests_;
+  std::vector<ParsedRequest> requests_;
   std::vector<std::string_view> arguments_;
   std::size_t prefetched_request_count_ = 0;
-  const ClientPort* refreshed_port_ = nullptr;  // Its shard has read the clocks for this batch.
+  const PortExecutor* refreshed_port_ = nullptr;  // Its shard has read the clocks for this batch.
 };
 
 }  // namespace keelkv::server

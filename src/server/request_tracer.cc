@@ -1,13 +1,12 @@
 #include "server/request_tracer.h"
 
-#include "io/backend.h"
-#include "server/client_port.h"
+#include "server/connection/client_connection.h"
 
 namespace keelkv::server {
 namespace {
 
 Lsn get_applied_lsn(const Session& session) {
-  const shard::Shard* const shard = session.get_port().find_shard();
+  const shard::Shard* const shard = session.get_port_executor().find_shard();
   return shard == nullptr ? Lsn() : shard->get_applied_lsn();
 }
 
@@ -39,13 +38,12 @@ void RequestTracer::record_input(Session& session, std::size_t byte_count) {
     session.trace->later_input_bytes += byte_count;
     finish_trace_if_sent(session);
   }
-  if (--remaining_input_count_ > 1) [[likely]] {
+  if (sampler_ == nullptr || --remaining_input_count_ > 1) [[likely]] {
     return;
   }
-  io::SocketWaitSampler& sampler = loop_.get_backend().get_socket_wait_sampler();
-  if (remaining_input_count_ == 1) return sampler.request_sample();
+  if (remaining_input_count_ == 1) return sampler_->request_sample();
   remaining_input_count_ = kSampleInterval;
-  const std::optional<Duration> socket_duration = sampler.take_sample();
+  const std::optional<Duration> socket_duration = sampler_->take_sample();
   if (session.trace) return;
   session.trace = std::make_unique<RequestTrace>();
   session.trace->stage_start_time = MonotonicClock::now();
@@ -102,7 +100,8 @@ void RequestTracer::finish_stage(RequestTrace& trace, MonotonicTime end_time) {
 void RequestTracer::finish_trace_if_sent(Session& session) {
   const RequestTrace& trace = *session.trace;
   if (trace.stage != RequestStage::kSend) return;
-  if (const std::optional<MonotonicTime> send_time = session.find_last_send_time()) {
+  if (const std::optional<MonotonicTime> send_time =
+          session.find_connection()->get_transport().find_last_send_time()) {
     if (*send_time < trace.stage_start_time) return;
     histograms_.record_duration(trace.kind, trace.stage, *send_time - trace.stage_start_time);
   }

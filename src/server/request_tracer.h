@@ -8,7 +8,7 @@
 
 #include "base/histogram.h"
 #include "base/types.h"
-#include "io/event_loop.h"
+#include "io/backend.h"
 #include "io/prometheus.h"
 
 namespace keelkv::server {
@@ -62,7 +62,8 @@ class RequestTracer {
   // One in this many inputs is traced. A prime number does not follow a client's request pattern.
   static constexpr int kSampleInterval = 61;
 
-  explicit RequestTracer(io::EventLoop& loop) : loop_(loop) {}
+  // `sampler` is null without sockets. Nothing is traced then.
+  explicit RequestTracer(io::SocketWaitSampler* sampler) : sampler_(sampler) {}
 
   void record_input(Session& session, std::size_t byte_count);
 
@@ -79,7 +80,7 @@ class RequestTracer {
   void finish_stage(RequestTrace& trace, MonotonicTime end_time);
   void finish_trace_if_sent(Session& session);
 
-  io::EventLoop& loop_;
+  io::SocketWaitSampler* const sampler_;
   int remaining_input_count_ = kSampleInterval;
   boost::intrusive::list<RequestTrace, boost::intrusive::constant_time_size<false>>
       executed_traces_;

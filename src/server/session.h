@@ -1,24 +1,36 @@
-// This file defines one client connection: its input, its output, flow control and closing. A
-// session lives on the worker that owns its port's shard copy.
+// This file defines what the scheduler, the executor and the command handlers know of a client.
+// docs/contributors/architecture.md follows a request through the classes.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <boost/intrusive/list_hook.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "server/connection/connection.h"
-#include "server/executor/client_executor.h"
-#include "server/memory/input_memory_wait.h"
-#include "server/overflow_admission.h"
+#include "server/acl/client_authorization.h"
+#include "server/buffer_account.h"
+#include "server/executor/access_policy.h"
+#include "server/executor/client_output.h"
+#include "server/executor/command_queue.h"
+#include "server/executor/port_executor.h"
+#include "server/executor/request_state.h"
+#include "server/executor/session_row.h"
+#include "server/executor/shard_executor.h"
 #include "server/request_buffer.h"
 #include "server/request_tracer.h"
 
 namespace keelkv::server {
 
+class ClientConnection;
 class ClientPort;
 
-class Session final : public ClientExecutor, private io::StreamHandler {
+// Represents one client on one port: who it is, its input and output, and the state of its current
+// request. It is either a ClientConnection, which has the client's socket, or a ForwardedClient,
+// which gets the requests of a connection on a gateway. It performs no I/O. Not thread-safe.
+class Session : protected shard::ReplyGate::Owner {
  public:
   using ListHook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -27,203 +39,392 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // still exists, to write the reply of a suspended command or to suspend it again.
   using Resumer = std::function<void(ReplyFunction write_reply)>;
 
-  // Above any of these, the session executes nothing until replies have left. The first keeps the
-  // socket's buffer from being copied as it grows, and is waived while the input is at its limit.
-  static constexpr std::size_t kMaxSocketQueuedBytes = 512 * kKiB;
+  // Above either of these, the session executes nothing until replies have left.
   static constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
   static constexpr std::size_t kMaxHeldReplyCount = 8192;
-  // A client that is stalled by its output, and neither reads nor sends for this long, is
-  // disconnected.
-  static constexpr Duration kOutputStallTimeout = 10s;
-  // A subscriber with more unsent bytes is disconnected.
-  static constexpr std::size_t kMaxSubscriberBytes = 32 * kMiB;
-  // The socket is not read while this much input waits for execution. The second limit applies
-  // while output is stalled, because many clients send a whole pipeline before they read, and
-  // while the client is blocked.
+  // A socket is not read while this much input waits for execution.
   static constexpr std::size_t kMaxWaitingInputBytes = 256 * kKiB;
-  static constexpr std::size_t kMaxStalledInputBytes = 512 * kMiB;
-  // Buffers above this size count toward the node's max_client_buffer_bytes.
-  static constexpr std::size_t kLargeBufferBytes = 256 * kKiB;
-  // Buffers above this size count toward the node's MemoryBudget. While that is exhausted, a client
-  // that neither reads nor sends for the timeout is disconnected.
-  static constexpr std::size_t kUnreservedBufferBytes = 32 * kKiB;
-  static constexpr Duration kStallTimeoutAtLimit = 250ms;
-  // While a write needs their memory, buffers may wait for their client for this long in all.
-  static constexpr Duration kPreemptionTimeout = 100ms;
 
-  Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket);
-  // Makes the executor of a forwarded client, which has no connection.
-  Session(ClientPort& port, std::uint64_t id);
+  Session(PortExecutor& port, std::uint64_t id);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
   ~Session() override;
 
-  // --- For RequestScheduler ---
+  // --- The client ---
+
+  std::uint64_t get_id() const { return id_; }
+  PortExecutor& get_port_executor() const { return port_; }
+  // client_port.h defines this for the server's command handlers, which no other port has.
+  ClientPort& get_port() const;
+  const Router& get_router() const { return port_.get_router(); }
+  const commands::CommandTable& get_command_table() const { return port_.get_context().commands; }
+  // Returns null for a forwarded client.
+  virtual ClientConnection* find_connection() { return nullptr; }
+  ClientInfo& get_info() { return info_; }
+  const ClientInfo& get_info() const { return info_; }
+  std::string describe_for_log() const;
+  // Returns whether the client is closing, so that an element popped for it would be lost.
+  virtual bool is_closing() const = 0;
+
+  // Returns the view of the cluster through which the client came. It is 0 on a direct port, and
+  // has the same meaning on every node.
+  std::uint32_t get_view() const { return view_; }
+  void set_view(std::uint32_t view) { view_ = view; }
+  control::CopyAddress get_copy_address() const { return get_router().get_self(view_); }
+  AccessPolicy& get_access_policy() { return access_policy_; }
+  bool is_read_only() const { return access_policy_.is_read_only(); }
+  void set_read_only(bool is_read_only) { access_policy_.set_read_only(is_read_only); }
+
+  // The user is null until the client has authenticated.
+  const User* get_user() const { return authorization_.get_user(); }
+  const std::string& get_user_name() const { return authorization_.get_user_name(); }
+  // Returns false, and changes nothing, unless the user is enabled and accepts `password`.
+  bool authenticate(std::string_view name, std::string_view password);
+  // Returns the error if the user may not run the command.
+  std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
+                                               commands::Arguments arguments);
+
+  // The queue is null outside MULTI.
+  const CommandQueue* find_command_queue() const { return command_queue_.get(); }
+  CommandQueue& get_command_queue() { return *command_queue_; }
+  std::shared_ptr<CommandQueue> take_command_queue() { return std::move(command_queue_); }
+  void set_command_queue(std::shared_ptr<CommandQueue> queue) { command_queue_ = std::move(queue); }
+  // Returns the queue if `spec` executes it, and otherwise null.
+  const CommandQueue* find_executed_queue(const commands::CommandSpec& spec) const {
+    return spec.has_flag(kExecutesQueue) ? command_queue_.get() : nullptr;
+  }
+  // Ends MULTI and WATCH.
+  void discard_block();
+
+  // This is the channel to the copy on the session's own port.
+  ShardExecutor& get_executor() { return executor_; }
+  const ShardExecutor& get_executor() const { return executor_; }
+  WatchSet& get_watches() { return executor_.get_environment().get_watches(); }
+  bool is_in_nested_command() { return executor_.get_environment().is_in_nested_command(); }
 
   RequestBuffer& get_input() { return input_; }
   const RequestBuffer& get_input() const { return input_; }
+  ClientOutput& get_output() { return output_; }
+  const ClientOutput& get_output() const { return output_; }
+  resp::ReplyWriter& get_reply() { return output_.get_writer(); }
+  const resp::ReplyWriter& get_reply() const { return output_.get_writer(); }
+
+  // --- The current request ---
+
+  RequestState get_request_state() const { return state_.get_state(); }
+  void enter_state(RequestState state) { state_.enter_state(state); }
+  bool is_executing() const { return state_.is_in(RequestState::kExecuting); }
+  bool is_waiting() const { return state_.is_in(RequestState::kWaiting); }
+  bool is_blocked() const { return state_.is_in(RequestState::kBlocked); }
+  bool has_pending_request() const { return !state_.is_in(RequestState::kIdle) && !is_waiting(); }
+  // Returns whether another thread or component has the request, and will call back.
+  bool expects_callback() const {
+    return has_pending_request() && !is_blocked() && !is_executing();
+  }
+  // Returns whether a blocking pop has waited for its admission until its client left. Like a
+  // blocked one, it must not execute.
+  bool has_abandoned_pop() const {
+    return is_waiting() && last_command_ != nullptr && is_blocking_pop(*last_command_) &&
+           is_closing();
+  }
+  const commands::CommandSpec* get_last_command() const { return last_command_; }
+  MonotonicTime get_last_request_time() const { return last_request_time_; }
+  WaitLimit& get_wait_limit() { return wait_limit_; }
+
+  // These require the state kExecuting, and end the attempt.
+  Dispatch postpone_request() {
+    enter_state(RequestState::kWaiting);
+    return Dispatch::kWaiting;
+  }
+  // Makes `failure` the outcome of the request, and writes its reply.
+  [[gnu::cold]] Dispatch write_failure(Failure failure);
+  // Works like write_failure() for a request that was not admitted. It fails an open block too.
+  [[gnu::cold]] Dispatch refuse_request(Failure failure);
+
+  // Returns the failure of a request that belongs to another port in the client's view.
+  Failure make_redirection(std::optional<Slot> slot);
+  // Returns the failure of a request that this copy has not admitted or has undone.
+  Failure make_refusal(std::optional<Slot> slot);
+  virtual Failure make_unconfirmed_users_failure(std::optional<Slot> slot) const;
+
+  // Both end the running handler without a reply, and throw CommandError inside a transaction.
+  // Later requests wait until the result of the first, or finish_delegated_request(), is called.
+  Resumer suspend();
+  void delegate_request();
+  // `write_reply` writes the reply, throws CommandError, or delegates the request again.
+  void finish_delegated_request(absl::FunctionRef<void()> write_reply);
+
+  // Ends the wait that PortExecutor::confirm_users() started.
+  void handle_confirmation(bool is_confirmed);
+
+  // --- For the executor ---
+
+  // Returns true if a request that this copy does not execute at once will reach another copy
+  // instead. It then waits.
+  virtual bool try_reroute_request(shard::Admission admission) = 0;
+  // Returns whether the client has sent the current request before it could know that an earlier
+  // write had failed. The request must then publish nothing.
+  virtual bool follows_failed_write() const = 0;
+  // Returns the failure of a script or block that publishes while follows_failed_write() holds.
+  virtual Failure make_publisher_failure() const = 0;
+  // The port's outbox has the messages of a transaction, and publishes those that stay there.
+  virtual void claim_messages(const shard::Dependency& /*dependency*/) {}
+  virtual void report_script_reads(const ScriptReads& reads) = 0;
+  // A retry of the blocked command has found nothing.
+  virtual void handle_repeated_blocking() {}
+  // Returns null if a write may enter the log even after this session has ended. Otherwise it may
+  // only while the result has another owner.
+  virtual std::shared_ptr<const void> find_write_permit() const { return nullptr; }
+  // The request has its reply from `reply_begin` on, unless it has blocked or was delegated.
+  virtual void finish_request(std::size_t reply_begin) = 0;
+  // Drops that reply after CLIENT REPLY OFF or SKIP.
+  void discard_muted_reply(std::size_t reply_begin);
+
+  // --- For RequestScheduler and LoadShedder ---
+
+  // Schedules handle_wakeup().
+  void wake() {
+    if (!wakeup_hook.is_linked()) schedule_wakeup();
+  }
+  // Sends the replies that have become releasable, and continues with waiting requests.
+  virtual void handle_wakeup() = 0;
+
   // Returns whether the last turn has left a complete request.
   bool has_waiting_requests() const { return has_waiting_requests_; }
-  bool can_execute() const {
-    return !is_closing_ && !has_pending_request() && !is_output_full() && !has_abandoned_pop() &&
-           (find_forwarded_client() == nullptr || find_forwarded_client()->can_execute());
+  bool has_used_key() const { return has_used_key_; }
+  // Returns whether no request of the session uses the data of this port's copy.
+  virtual bool only_forwards() const { return false; }
+  // Returns whether the next request needs only a turn, backlog space or room on a link.
+  virtual bool waits_for_other_clients() const;
+  virtual bool can_execute() const = 0;
+  // Starts loading the memory that the next `request_count` requests will use.
+  virtual void prefetch_buffers(std::size_t request_count) const {
+    output_.get_gate().prefetch_buffers(request_count);
   }
 
+  // Returns false if the request must be submitted again after wake(). If it has finished on
+  // another thread by then, that call only consumes it. May advance `now` to the end of the
+  // execution. Precondition: can_execute().
+  virtual bool execute_request(ClientRequest& request, MonotonicTime& now) = 0;
   // Lets another thread parse the input's large request.
   void start_large_request();
   // Replaces execute_request() for an empty request, which may stand for a large one.
   bool execute_large_request(MonotonicTime& now);
-
-  // Reports the input's parse error and closes the connection.
-  void reject_input();
-
-  // Ends a turn. `is_input_exhausted`: the input holds no further complete request.
-  void finish_turn(bool is_input_exhausted);
-
-  // Sends the replies that have become releasable, and continues with waiting requests.
-  void handle_wakeup();
-
-  // Returns nothing while another worker serves the socket.
-  std::optional<MonotonicTime> find_last_send_time() const {
-    return connection_ ? connection_->find_last_send_time() : std::nullopt;
+  // Replaces execute_request() under overload. Returns false, and does nothing, for a request on
+  // which the meaning of later ones depends, and for one that has been executed.
+  [[gnu::cold]] bool try_shed_request(const commands::CommandSpec* spec,
+                                      commands::Arguments arguments);
+  // Call this before the first request that was received after a wait began. The requests before it
+  // share that wait's clock samples and its timeout.
+  void forget_earlier_waits() {
+    output_.get_gate().get_time_wait().forget_arrival_time();
+    wait_limit_.reset();
   }
+  // Ends the session because of the input's parse error.
+  virtual void reject_input() = 0;
+  // Ends a turn. `is_input_exhausted`: the input holds no further complete request.
+  virtual void finish_turn(bool is_input_exhausted) = 0;
 
-  // --- For the port ---
+  // --- The limits of the buffers ---
 
-  // Call this for a new connection beyond max_clients.
-  void require_operator();
-  // Schedules handle_wakeup().
-  void wake() override;
-  // Closes once it has executed the requests that arrive next. A client that waits for each reply
-  // then gets the end of the stream before it can send another request.
-  void close_after_next_reply() { is_input_final_ = true; }
-  // Answers the complete requests received so far, then closes.
-  void close_after_input();
-  // Executes nothing further, sends the pending replies, then closes.
-  void close_after_replies();
-  // Discards the pending replies. The session is destroyed after the running callback.
-  void abort() override;
-  // Works like abort(), unless a blocking command is on the primary. Only its reply can tell
-  // whether that has taken an element, so the session then closes after its replies.
-  void close_or_abort();
-  // Calls close_or_abort(), logs `cause`, and counts the disconnection.
+  std::size_t get_reserved_bytes() const { return buffers_.get_reserved_bytes(); }
+  // See BufferAccount for these two.
+  bool is_slow(MonotonicTime now) const {
+    return buffers_.is_slow(last_request_time_, now) && !is_aborted() && waits_for_client();
+  }
+  bool check_stall(MonotonicTime now) {
+    return buffers_.check_stall(measure_progress(), last_request_time_, now);
+  }
+  // Disconnects the client, logs `cause`, and counts the disconnection.
   void abort_at_limit(std::string_view cause);
-  // Returns the time since the last request, or since the first call that saw the latest bytes in
-  // either direction.
-  Duration measure_idle_time(MonotonicTime now);
   // Call this for an idle session.
-  void free_empty_buffers();
-  std::size_t get_reserved_bytes() const { return buffer_memory_.get_size_bytes(); }
-  // Returns whether the reserved buffers have waited for the client for kPreemptionTimeout.
-  bool is_slow(MonotonicTime now) const;
-  // Returns whether the client has not moved them at all for kStallTimeoutAtLimit, as far as
-  // earlier calls have seen.
-  bool check_stall(MonotonicTime now);
-  void append_input(std::string_view bytes) override { handle_input(bytes); }
-
-  // Follows a change of the user or of the port's settings.
-  void refresh_input_limits();
-
-  // --- For command handlers ---
-
-  ClientPort& get_port() const { return port_; }
-
-  bool is_monitor() const { return get_port_executor().get_recorder().has_monitor(get_id()); }
-
-  // Returns one line of CLIENT LIST, without its line ending.
-  std::string describe(MonotonicTime now) const;
-
-  // Returns to the state of a new connection.
-  void reset();
-
-  // Ends the running handler without a reply. Later requests wait until the result is called.
-  // Throws CommandError inside a transaction.
-  Resumer suspend();
-
-  // Adds output that no request has asked for, or disconnects a client that has too much of it.
-  void push_output(absl::FunctionRef<void()> write_output);
-
-  // Subscriber
-  void receive_message(const Message& message, const std::string* pattern) override;
+  virtual void free_empty_buffers();
 
   ListHook ready_hook;
   std::int64_t ready_slice_index = 0;  // `ready_hook` was linked during this slice.
   ListHook wakeup_hook;
   std::unique_ptr<RequestTrace> trace;
 
- private:
-  // ClientExecutor
-  bool is_leaving() const override {
-    return (find_forwarded_client() != nullptr && find_forwarded_client()->is_leaving()) ||
-           is_closing_ || has_input_ended_ || is_end_of_input_pending_;
+ protected:
+  static bool is_blocking_pop(const commands::CommandSpec& spec) {
+    return spec.has_flag(commands::kBlocking) && spec.has_flag(commands::kWrite);
   }
-  void handle_user_change() override { refresh_input_limits(); }
-  // Stock clients renew their subscriptions only after a disconnection.
-  void handle_refused_subscription() override { close_after_replies(); }
-  void handle_redirection(Slot slot) override;
-  std::pair<std::uint64_t, std::uint64_t> get_unconsumed_input() const override;
 
-  // io::StreamHandler
-  std::size_t handle_input(std::string_view input) override;
-  void handle_close(const Error& error) override;
-  bool handle_end_of_input() override;
-  void handle_pending_end_of_input() override;
-  void handle_output_drained() override { wake(); }
+  ClientAuthorization& get_authorization() { return authorization_; }
+  BufferAccount& get_buffers() { return buffers_; }
+  const LargeRequest* find_large_request() const { return large_request_.get(); }
+  void mark_key_use() { has_used_key_ = true; }
+  // The client has left before a request ended its wait, so the pops behind that are abandoned.
+  void abandon_pops() { has_closed_during_wait_ = true; }
 
-  std::size_t get_unsent_bytes() const {
-    return get_output().get_held_bytes() + socket_queued_bytes_;
+  // Adds `bytes` to the input, and notes when they have arrived.
+  void append_input(std::string_view bytes);
+  void schedule_turn();
+  // These are the first and the last step of finish_turn().
+  void end_parsing(bool is_input_exhausted) {
+    input_.rewind();
+    has_waiting_requests_ = !is_input_exhausted;
   }
-  bool is_output_full() const {
-    return get_unsent_bytes() >= kMaxUnsentBytes ||
-           get_output().get_gate().get_held_reply_count() >= kMaxHeldReplyCount ||
-           (socket_queued_bytes_ >= kMaxSocketQueuedBytes &&
-            input_.get_size() < kMaxStalledInputBytes);
+  void schedule_further_turn();
+
+  // These are the steps of execute_request(). The first returns true if it has consumed a request
+  // that has finished on another thread.
+  bool resume_request(const ClientRequest& request) {
+    return (is_waiting() || executor_.has_finished_slow_request()) && resume_after_wait(request);
   }
-  void close_with_error(std::string_view error);
-  void update_closing(bool is_input_exhausted);
-  void release_replies();
-  void update_flow_control(bool is_input_exhausted);
-  void watch_output_stall();
-  // Delays the last turn, because the requests of one pipeline can arrive in separate packets.
-  void handle_final_input(std::string_view input);
-  std::pair<std::uint64_t, std::size_t> measure_progress() const;
-  bool waits_for_client() const;
-  void account_buffers(std::size_t buffer_bytes);
-  void count_large_buffers(std::size_t buffer_bytes);
-  void reserve_buffer_memory(std::size_t allocated_bytes);
-  bool may_wait_for_input_memory() const;
-  std::size_t get_forwarded_pipeline_bytes() const;
-  bool has_backlog_at_memory_limit() const;
+  // Returns the position of the reply.
+  std::size_t begin_attempt(const commands::CommandSpec* spec, MonotonicTime now);
+  // These checks return nothing if the request may go on.
+  std::optional<Dispatch> check_abandoned_pop(const commands::CommandSpec& spec);
+  std::optional<Dispatch> check_users(const ClientRequest& request);
+  std::optional<Dispatch> check_pause(const commands::CommandSpec& spec);
+  // Refuses the EXEC of a block that is known to publish while follows_failed_write() holds.
+  std::optional<Dispatch> check_publishing_block(const commands::CommandSpec& spec);
+  ShardScope find_scope(const ClientRequest& request) const {
+    return find_shard_scope(get_command_table(), *request.spec, request.arguments,
+                            command_queue_.get());
+  }
+  // Returns the MoveCheck from the first call for the current request.
+  const MoveCheck& record_move_check() {
+    return executor_.get_environment().get_move_checker().record_check(make_move_check());
+  }
+  // See MoveChecker.
+  bool has_missed_move(const ShardScope& scope);
+  // Counts the request and calls `finish()`. Returns the result of execute_request().
+  bool end_attempt(const ClientRequest& request, Dispatch dispatch, std::size_t reply_begin,
+                   MonotonicTime now, const auto& finish);
+  // This is the first step of finish_request().
+  void end_execution();
+  // Returns the failure that replaces `reply` in the gate, and counts it.
+  Failure describe_failed_reply(const shard::FailedReply& reply);
+
+  bool is_output_full(std::size_t socket_bytes) const {
+    return output_.get_held_bytes() + socket_bytes >= kMaxUnsentBytes ||
+           output_.get_gate().get_held_reply_count() >= kMaxHeldReplyCount;
+  }
+  // Returns the size of the watches and of the open block.
+  std::size_t get_block_bytes() {
+    return get_watches().get_memory_bytes() + (command_queue_ ? command_queue_->memory_bytes : 0);
+  }
+  // Ends the session unless `excess` is kNone.
+  void enforce_buffer_limit(BufferAccount::Excess excess);
   void abort_at_memory_limit();
-  void refuse_input(std::size_t byte_count);
+  // The memory budget has no room for the input, whose size is `byte_count`.
+  virtual void refuse_input(std::size_t byte_count);
 
-  ClientPort& port_;
-  bool is_closing_ = false;
-  bool is_aborted_ = false;
-  bool is_disconnected_ = false;  // The received requests still execute, without replies.
-  bool has_input_ended_ = false;
-  bool is_end_of_input_pending_ = false;
-  bool closes_after_input_ = false;  // `has_input_ended_` implies this.
-  bool is_input_final_ = false;      // `closes_after_input_` implies this.
+ private:
+  virtual void handle_user_change() {}
+  // Call this before `spec` is shed. Returns false if it must not be.
+  virtual bool prepare_shedding(const commands::CommandSpec& /*spec*/,
+                                commands::Arguments /*arguments*/) {
+    return true;
+  }
+  // Describes the shard at the arrival of the current request.
+  virtual MoveCheck make_move_check() const = 0;
+  // Returns false if another session reports the same request on this port.
+  virtual bool is_monitored() const { return true; }
+  virtual bool is_aborted() const = 0;
+  // Returns whether the buffers can shrink only if the client reads or sends.
+  virtual bool waits_for_client() const = 0;
+  virtual BufferAccount::Progress measure_progress() const = 0;
+  virtual void disconnect_at_limit() = 0;
+
+  // shard::ReplyGate::Owner
+  void handle_gate_wakeup() final { wake(); }
+
+  void schedule_wakeup();
+  bool resume_after_wait(const ClientRequest& request);
+  std::optional<Dispatch> confirm_users(const ClientRequest& request);
+  std::optional<Dispatch> wait_for_pause(const commands::CommandSpec& spec);
+  [[gnu::cold]] void report_to_monitors(const ClientRequest& request);
+
+  PortExecutor& port_;
+  const std::uint64_t id_;
+  std::uint32_t view_ = 0;
+  RequestStateMachine state_;
+  bool has_used_key_ = false;
   bool has_waiting_requests_ = false;
-  // No flow control limits such output, so its buffer is copied as it grows, and counts twice.
-  bool has_pushed_output_ = false;
+  bool has_closed_during_wait_ = false;
   bool is_parsing_large_request_ = false;
-  std::size_t socket_queued_bytes_ = 0;  // Each release of replies updates this.
-  MemoryReservation buffer_memory_{get_port_executor().get_context().memory_budget,
-                                   MemoryUse::kOutput};
+  const commands::CommandSpec* last_command_ = nullptr;
+  MonotonicTime last_request_time_;
+  WaitLimit wait_limit_;
+  ClientAuthorization authorization_;
+  AccessPolicy access_policy_{port_, last_request_time_};
+  std::shared_ptr<CommandQueue> command_queue_;
   RequestBuffer input_;
-  std::optional<Connection> connection_;
-  std::unique_ptr<OverflowAdmission> overflow_admission_;
-  std::unique_ptr<io::Timer> output_stall_timer_;
-  std::unique_ptr<io::Timer> final_turn_timer_;
-  std::unique_ptr<InputMemoryWait> input_memory_wait_;
+  ClientOutput output_;
+  ShardExecutor executor_{*this};
+  BufferAccount buffers_;
   std::shared_ptr<const LargeRequest> large_request_;
-  std::size_t large_buffer_bytes_ = 0;
-  std::size_t peak_socket_bytes_ = 0;  // This is the maximum since the socket's queue was empty.
-  std::pair<std::uint64_t, std::size_t> last_progress_;
-  MonotonicTime last_progress_time_;
-  std::uint64_t transferred_bytes_ = 0;
-  MonotonicTime last_transfer_time_ = MonotonicTime::min();
-  MonotonicTime client_wait_start_time_ = MonotonicTime::max();
+  ClientInfo info_;
 };
+
+inline std::size_t Session::begin_attempt(const commands::CommandSpec* spec, MonotonicTime now) {
+  if (shard::TimeWait& time_wait = output_.get_gate().get_time_wait();
+      time_wait.has_arrival_time() && !is_waiting() && port_.get_role() == shard::Role::kPrimary)
+      [[unlikely]] {
+    time_wait.forget_effective_time();
+  }
+  enter_state(RequestState::kExecuting);
+  last_request_time_ = now;
+  last_command_ = spec;
+  return get_reply().get_position();
+}
+
+inline std::optional<Dispatch> Session::check_abandoned_pop(const commands::CommandSpec& spec) {
+  if (has_closed_during_wait_ && is_blocking_pop(spec) && !command_queue_) [[unlikely]] {
+    return postpone_request();  // See has_abandoned_pop().
+  }
+  return std::nullopt;
+}
+
+inline std::optional<Dispatch> Session::check_users(const ClientRequest& request) {
+  if (!authorization_.may_proceed(request.spec->flags, last_request_time_) ||
+      request.spec->has_flag(kExecutesQueue)) [[unlikely]] {
+    return confirm_users(request);
+  }
+  return std::nullopt;
+}
+
+inline std::optional<Dispatch> Session::check_pause(const commands::CommandSpec& spec) {
+  if (port_.get_pause().is_active()) [[unlikely]] {
+    return wait_for_pause(spec);
+  }
+  return std::nullopt;
+}
+
+[[gnu::always_inline]] inline bool Session::end_attempt(const ClientRequest& request,
+                                                        Dispatch dispatch, std::size_t reply_begin,
+                                                        MonotonicTime now, const auto& finish) {
+  if (!is_executing() && !state_.is_in(RequestState::kDelegated)) [[unlikely]] {
+    return false;
+  }
+  CallRecorder& recorder = port_.get_recorder();
+  const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+  if (dispatch == Dispatch::kExecuted) [[likely]] {
+    const Duration duration = now - last_request_time_;
+    recorder.get_statistics().record_call(request.spec->index, reply, duration);
+    recorder.record_cost(*request.spec, request.arguments,
+                         {duration, request.bytes.size(), reply.size()}, info_);
+  } else if (dispatch == Dispatch::kRefused) [[unlikely]] {
+    recorder.record_rejection(request.spec, reply.substr(1));
+  }
+  finish();
+  if (recorder.has_monitors() && dispatch != Dispatch::kRefused) [[unlikely]] {
+    report_to_monitors(request);
+  }
+  port_.serve_blocked_clients(&output_.get_gate().get_time_wait());
+  return true;
+}
+
+inline void Session::end_execution() {
+  executor_.finish_request();
+  wait_limit_.finish_request();
+  if (is_executing()) [[likely]] {
+    enter_state(executor_.find_blocked_command() == nullptr ? RequestState::kIdle
+                                                            : RequestState::kBlocked);
+  }
+}
 
 }  // namespace keelkv::server

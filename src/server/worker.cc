@@ -35,8 +35,8 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
       loop_(node.loop_options),
       log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
       exchange_(loop_, index, node.exchanges),
-      scheduler_(loop_, node.commands, node.configuration.server.write_timeout,
-                 [this] { links_.send_queued_items(); }),
+      scheduler_(loop_, log_client_.get_client(), node.commands,
+                 node.configuration.server.write_timeout, [this] { links_.send_queued_items(); }),
       tick_timer_(loop_, [this] { tick(); }),
       broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {
   tick_timer_.start_periodic(shard::Shard::kTickInterval);
@@ -89,19 +89,6 @@ void Worker::record_confirmation(MonotonicTime time) {
   for (const auto& [port_index, port] : ports_) port->release_held_events();
 }
 
-// The worker exists while its loop runs tasks.
-std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16_t port_index,
-                                                                     std::uint64_t session_id) {
-  return [=, this, mailbox = loop_.get_mailbox()](SessionTask task) {
-    mailbox->post([=, this, task = std::move(task)]() mutable {
-      const auto entry = ports_.find(port_index);
-      if (entry == ports_.end()) return;
-      if (ClientExecutor* client = entry->second->find_client(session_id))
-        task(static_cast<Session&>(*client));
-    });
-  };
-}
-
 void Worker::shut_down(io::Task on_finished) {
   shutdown_ = std::make_unique<WorkerShutdown>(*this, std::move(on_finished));
 }
@@ -117,7 +104,7 @@ ClientPort* Worker::find_port(ShardId shard_id) const {
 void Worker::tick() {
   const MonotonicTime now = MonotonicClock::now();
   for (const auto& [port_index, port] : ports_) port->tick(now);
-  scheduler_.age_queued_requests();
+  get_scheduler().age_queued_requests();
   if (node_.configuration.server.spread_connections) balance_connections(now);
   if (now < next_report_time_) return;
   next_report_time_ = now + kReportInterval - (shard::Shard::kTickInterval / 2);

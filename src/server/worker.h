@@ -12,12 +12,13 @@
 #include "log/client/network_log_client.h"
 #include "server/acl/user_directory.h"
 #include "server/connection/balancing_policy.h"
+#include "server/connection/connection_exchange.h"
 #include "server/forwarding/worker_links.h"
 #include "server/memory/compression_job.h"
 #include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
-#include "server/request_scheduler.h"
 #include "server/shared_state.h"
+#include "server/worker_scheduler.h"
 #include "server/worker_shutdown.h"
 
 namespace keelkv::server {
@@ -49,11 +50,6 @@ class Worker {
   // The state has every change of users that was acknowledged before `time`.
   void record_confirmation(MonotonicTime time);
 
-  // Returns a thread-safe function that runs a task with a suspended session, if that still exists.
-  using SessionTask = std::move_only_function<void(Session&)>;
-  std::function<void(SessionTask)> make_session_poster(std::uint16_t port_index,
-                                                       std::uint64_t session_id);
-
   // See ClientPort::evict_slow_sessions().
   void evict_slow_sessions(std::uint64_t needed_bytes = 0);
   void start_defragmentation() { defragmentation_job_.start_pass(); }
@@ -77,7 +73,7 @@ class Worker {
   log::LogClient& get_log_client() { return log_client_.get_client(); }
   ConnectionExchange& get_exchange() { return exchange_; }
   WorkerLinks& get_links() { return links_; }
-  RequestScheduler& get_scheduler() { return scheduler_; }
+  RequestScheduler& get_scheduler() { return scheduler_.get_scheduler(); }
   const SharedState& get_state() const { return state_; }
   const UserDirectory& get_user_directory() const { return user_directory_; }
   const RuntimeSettings& get_settings() const { return settings_; }
@@ -101,7 +97,7 @@ class Worker {
   io::EventLoop loop_;
   log::NetworkLogClient log_client_;
   ConnectionExchange exchange_;
-  RequestScheduler scheduler_;
+  WorkerScheduler scheduler_;
   io::Timer tick_timer_;
   MonotonicTime next_report_time_;
   MonotonicTime last_tick_time_ = MonotonicClock::now();

@@ -66,7 +66,7 @@ bool WorkerShutdown::hand_over_primaries() const {
     if (shard == nullptr) continue;
     shard->hand_over({});
     is_finished &= shard->get_role() != shard::Role::kPrimary &&
-                   (port->get_sessions().empty() || !shard->get_primary_node().empty());
+                   (port->get_connections().empty() || !shard->get_primary_node().empty());
   }
   return is_finished;
 }
@@ -83,7 +83,7 @@ bool WorkerShutdown::has_session_active_after(MonotonicTime time) const {
     return std::max(session.get_info().created_at, session.get_last_request_time()) > time;
   };
   return std::ranges::any_of(worker_.get_ports(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second->get_sessions(), is_active);
+    return std::ranges::any_of(entry.second->get_connections(), is_active);
   });
 }
 

@@ -20,7 +20,7 @@ std::optional<log::Position> find_quorum_end(const log::SessionStatus& status) {
 
 }  // namespace
 
-Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Request& request) {
+Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Operation& request) {
   if (request.wait_reason == store::WaitReason::kLock) return wait_for_lock(gate);
   if (request.wait_reason != store::WaitReason::kNone)
     return wait_for_time(gate, request.wait_reason);
@@ -156,7 +156,7 @@ void AdmissionControl::pause_other_writers(const ReplyGate& gate, Slot slot, Dur
   context_.tracker->wake_state_waiters();
 }
 
-bool AdmissionControl::wait_for_exclusive_writer(ReplyGate& gate, const Request& request) {
+bool AdmissionControl::wait_for_exclusive_writer(ReplyGate& gate, const Operation& request) {
   if (context_.now >= pause_end_time_) exclusive_writer_ = nullptr;
   if (exclusive_writer_ == nullptr || exclusive_writer_ == &gate ||
       request.access != Access::kWrite || !request.slot || !exclusive_slots_[*request.slot])

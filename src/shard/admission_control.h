@@ -15,7 +15,8 @@ enum class Access : std::uint8_t {
   kReplicaRead,  // This is a read of a READONLY connection, which a replica serves too.
 };
 
-struct Request {
+// Describes what a client's request needs of the shard.
+struct Operation {
   Access access = Access::kWrite;
   std::optional<Slot> slot;  // It is empty for a command without keys.
   // This says whether a read may answer from the last committed version of its keys instead of
@@ -43,7 +44,7 @@ class AdmissionControl {
   AdmissionControl(ShardContext& context, ForkCoordinator& forks)
       : context_(context), forks_(forks) {}
 
-  Admission admit(ReplyGate& gate, const Request& request) {
+  Admission admit(ReplyGate& gate, const Operation& request) {
     if (exclusive_writer_ != nullptr && wait_for_exclusive_writer(gate, request)) [[unlikely]] {
       return Admission::kWait;
     }
@@ -88,8 +89,8 @@ class AdmissionControl {
 
  private:
   // Returns whether `request` waits.
-  bool wait_for_exclusive_writer(ReplyGate& gate, const Request& request);
-  Admission admit_slow_path(ReplyGate& gate, const Request& request);
+  bool wait_for_exclusive_writer(ReplyGate& gate, const Operation& request);
+  Admission admit_slow_path(ReplyGate& gate, const Operation& request);
   Admission admit_replica_read(ReplyGate& gate);
   bool has_reached_initial_end() const;
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);

@@ -7,7 +7,7 @@
 
 namespace keelkv::shard {
 
-Admission CommandRunner::admit_script_command(const Request& request) {
+Admission CommandRunner::admit_script_command(const Operation& request) {
   if (request.slot && !context_.slots.is_owned(*request.slot)) return Admission::kSlotMoved;
   if (context_.role != Role::kPrimary ||
       context_.slots.is_admitted(request.slot, request.access == Access::kWrite)) {
@@ -27,7 +27,7 @@ std::chrono::milliseconds CommandRunner::get_clock_correction() const {
 }
 
 store::TransactionMode CommandRunner::select_mode(const ReplyGate& gate,
-                                                  const Request& request) const {
+                                                  const Operation& request) const {
   if (context_.role != Role::kPrimary) return store::TransactionMode::kReplica;
   // A client of a gateway may already know of an offered record, so no read may precede that.
   if (context_.session->get_offered_lsn() > context_.applied_lsn &&
@@ -39,7 +39,7 @@ store::TransactionMode CommandRunner::select_mode(const ReplyGate& gate,
              : store::TransactionMode::kLatest;
 }
 
-store::Transaction& CommandRunner::begin_command(ReplyGate& gate, const Request& request,
+store::Transaction& CommandRunner::begin_command(ReplyGate& gate, const Operation& request,
                                                  store::TransactionMode mode) {
   const store::TimeBounds* bounds = &context_.time_bounds;
   std::optional<store::TimeBounds> tighter_bounds;
@@ -55,8 +55,9 @@ store::Transaction& CommandRunner::begin_command(ReplyGate& gate, const Request&
   return *command_transaction_;
 }
 
-bool CommandRunner::finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
-                                   store::Transaction& transaction, Dependency& dependency) {
+bool CommandRunner::finish_command(ReplyGate& gate, const Operation& request,
+                                   std::size_t reply_begin, store::Transaction& transaction,
+                                   Dependency& dependency) {
   command_transaction_ = nullptr;
   if (postponed_request_) [[unlikely]] {
     transaction.roll_back();

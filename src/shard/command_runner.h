@@ -17,7 +17,8 @@ class CommandRunner {
   // would wait for those stores, and so for the earlier ones into the reply buffer, which miss the
   // cache.
   template <typename Command>
-  void execute(ReplyGate& gate, const Request& request, Command&& command, Dependency& dependency) {
+  void execute(ReplyGate& gate, const Operation& request, Command&& command,
+               Dependency& dependency) {
     const std::size_t reply_begin = gate.get_buffer().size();
     store::TransactionMode mode = select_mode(gate, request);
     while (true) {
@@ -31,28 +32,30 @@ class CommandRunner {
   // Admits a command that a script calls inside execute(), whose keys Shard::admit() could not
   // know. After kWait, execute() undoes the whole request and holds no reply; see
   // take_postponed_request().
-  Admission admit_script_command(const Request& request);
+  Admission admit_script_command(const Operation& request);
   // Returns the request, or the script's command, for which the last execute() was undone, if any.
   // Pass it to Shard::admit(), which does not return kExecute, and after kWait execute the whole
   // request again.
-  std::optional<Request> take_postponed_request() { return std::exchange(postponed_request_, {}); }
+  std::optional<Operation> take_postponed_request() {
+    return std::exchange(postponed_request_, {});
+  }
   bool has_postponed_request() const { return postponed_request_.has_value(); }
-  void set_postponed_request(const Request& request) { postponed_request_ = request; }
+  void set_postponed_request(const Operation& request) { postponed_request_ = request; }
 
   // Returns how far the shard's time is ahead of the local wall clock. Inside execute(), this
   // counts as a use of the transaction's time. While a request is offloaded, only it may call this.
   std::chrono::milliseconds get_clock_correction() const;
 
   // These are the steps of execute(). The last returns false if the command must be executed again.
-  store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
-  store::Transaction& begin_command(ReplyGate& gate, const Request& request,
+  store::TransactionMode select_mode(const ReplyGate& gate, const Operation& request) const;
+  store::Transaction& begin_command(ReplyGate& gate, const Operation& request,
                                     store::TransactionMode mode);
-  bool finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
+  bool finish_command(ReplyGate& gate, const Operation& request, std::size_t reply_begin,
                       store::Transaction& transaction, Dependency& dependency);
 
  private:
   ShardContext& context_;
-  std::optional<Request> postponed_request_;
+  std::optional<Operation> postponed_request_;
   store::Transaction* command_transaction_ = nullptr;  // This is null outside execute().
   std::string record_buffer_;                          // This joins a receipt and its effects.
 };

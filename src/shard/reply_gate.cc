@@ -175,22 +175,18 @@ void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string&
   // The client has sent CLIENT REPLY OFF, or the command has blocked.
   if (mark.begin == mark.end) {
     if (mark.is_write && mark.dependency.wrote_record)
-      reply_waiter_.owner.handle_failed_write(kUncertainReply);
+      reply_waiter_.owner.handle_muted_write_failure();
     return;
   }
-  const std::size_t reply_begin = output.size();
   // The record of a read only deletes an expired key, so the read can be sent again.
-  if (status == ReplyStatus::kUncertain && mark.is_write) {
+  const bool is_uncertain = status == ReplyStatus::kUncertain && mark.is_write;
+  if (is_uncertain) {
     reach_injection_point("shard_reply_uncertain");
-    output.append(kUncertainReply);
   } else {
     reach_injection_point("shard_reply_refused");
-    reply_waiter_.owner.write_refusal(output, mark.slot);
   }
-  if (mark.is_write)
-    reply_waiter_.owner.handle_failed_write(std::string_view(output).substr(reply_begin));
-  if (mark.kind != ReplyKind::kPlain)
-    reply_waiter_.owner.handle_failed_reply(mark.kind, output, reply_begin);
+  reply_waiter_.owner.write_failed_reply({is_uncertain, mark.is_write, mark.kind, mark.slot},
+                                         output);
 }
 
 void ReplyGate::move_bytes(std::size_t end, std::string& output) {

@@ -20,8 +20,17 @@ enum class ReplyKind : std::uint8_t { kPlain, kWatchedBlock, kTimedPop };
 class ReceiptSource;
 
 // No stock client resends a command after this error.
-inline constexpr std::string_view kUncertainReply =
-    "-UNCERTAIN write may or may not have been applied\r\n";
+inline constexpr std::string_view kUncertainError =
+    "UNCERTAIN write may or may not have been applied";
+
+// Describes a held reply that can never be released.
+struct FailedReply {
+  // Unless this is set, the command was not and never will be applied.
+  bool is_uncertain = false;
+  bool is_write = false;
+  ReplyKind kind = ReplyKind::kPlain;
+  std::optional<Slot> slot;
+};
 
 // Holds one connection's replies, in order, until the records that they depend on are committed and
 // the leadership is confirmed for a time after their requests arrived. Performs no I/O. May outlive
@@ -39,16 +48,10 @@ class ReplyGate {
     // admitted. The callback rule of docs/contributors/architecture.md applies.
     virtual void handle_gate_wakeup() = 0;
 
-    // Appends the error that replaces a reply whose command was not and never will be applied:
-    // MOVED if Shard::get_primary_node() names a node, otherwise CLUSTERDOWN.
-    virtual void write_refusal(std::string& output, std::optional<Slot> slot) = 0;
-
-    // The gate has replaced the reply of a write with the error `reply`.
-    virtual void handle_failed_write(std::string_view /*reply*/) {}
-    // `output` ends with such an error from `reply_begin` on, for a reply that was passed to
-    // set_reply_kind(). The owner may replace it.
-    virtual void handle_failed_reply(ReplyKind /*kind*/, std::string& /*output*/,
-                                     std::size_t /*reply_begin*/) {}
+    // Appends exactly one reply, which replaces `reply`.
+    virtual void write_failed_reply(const FailedReply& reply, std::string& output) = 0;
+    // A write without a reply has failed, or its outcome is unknown.
+    virtual void handle_muted_write_failure() {}
   };
 
   // Takes the replies of a forwarded client, in order.
@@ -99,6 +102,7 @@ class ReplyGate {
 
   // `source` adds a receipt to the record of each write that has a reply.
   void set_receipt_source(ReceiptSource& source) { receipt_source_ = &source; }
+  ReceiptSource* find_receipt_source() const { return receipt_source_; }
   // Works like the other overload. Only if `may_offer` does it call Consumer::try_offer().
   void release_replies(Consumer& consumer, bool may_offer);
   // After the end of the term, releases every reply up to the last one whose record has committed.

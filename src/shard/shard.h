@@ -28,7 +28,7 @@ class Shard final {
 
   // Reads the clocks for the commands that follow. Call it after those commands were received.
   void refresh_time() { context_.refresh_time(); }
-  Admission admit(ReplyGate& gate, const Request& request) {
+  Admission admit(ReplyGate& gate, const Operation& request) {
     return admission_.admit(gate, request);
   }
   void wait_for_clock_sample(ReplyGate& gate) { admission_.wait_for_clock_sample(gate); }
@@ -39,7 +39,7 @@ class Shard final {
   // Runs `command(store::Transaction&)`, which appends its reply to the gate's buffer, and logs its
   // writes as one record. Precondition: admit() has just returned kExecute.
   template <typename Command>
-  Dependency execute(ReplyGate& gate, const Request& request, Command&& command) {
+  Dependency execute(ReplyGate& gate, const Operation& request, Command&& command) {
     Dependency dependency;
     commands_.execute(gate, request, command, dependency);
     return dependency;

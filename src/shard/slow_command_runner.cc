@@ -5,14 +5,14 @@
 
 namespace keelkv::shard {
 
-bool SlowCommandRunner::can_fork(const Request& request, const ForkKeys& keys) const {
+bool SlowCommandRunner::can_fork(const Operation& request, const ForkKeys& keys) const {
   // The target of a move gets only the effects of ordinary records.
   return forks_.can_start(keys, context_.now) &&
          (keys.locked.empty() || !move_source_.is_exporting(*request.slot, context_.now) ||
           reach_injection_point("bug_fork_write_during_move"));
 }
 
-Dependency SlowCommandRunner::start_fork(ReplyGate& gate, const Request& request,
+Dependency SlowCommandRunner::start_fork(ReplyGate& gate, const Operation& request,
                                          const ForkKeys& keys,
                                          std::shared_ptr<ForkedRequest> forked_request) {
   if (!can_fork(request, keys)) {
@@ -35,14 +35,14 @@ Dependency SlowCommandRunner::start_fork(ReplyGate& gate, const Request& request
   return dependency;
 }
 
-void SlowCommandRunner::hold_forked_reply(ReplyGate& gate, const Request& request,
+void SlowCommandRunner::hold_forked_reply(ReplyGate& gate, const Operation& request,
                                           std::size_t reply_begin, const Dependency& dependency) {
   if (dependency.term_id == 0) return;
   gate.hold_reply(context_.tracker, reply_begin, dependency, request.slot,
                   request.access == Access::kWrite);
 }
 
-store::Transaction& SlowCommandRunner::begin_offload(ReplyGate& gate, const Request& request,
+store::Transaction& SlowCommandRunner::begin_offload(ReplyGate& gate, const Operation& request,
                                                      store::KeyObserver& observer) {
   KEELKV_CHECK(!context_.is_offloaded() && !request.may_read_committed);
   if (context_.key_observer != nullptr) context_.database->set_observer(&observer);
@@ -65,7 +65,7 @@ bool SlowCommandRunner::may_finish_offload() const {
           reach_injection_point("bug_keep_lsn_of_offloaded_request"));
 }
 
-Dependency SlowCommandRunner::finish_offload(ReplyGate& gate, const Request& request,
+Dependency SlowCommandRunner::finish_offload(ReplyGate& gate, const Operation& request,
                                              std::size_t reply_begin) {
   KEELKV_CHECK(may_finish_offload());
   context_.reclaim_database();

@@ -6,31 +6,6 @@
 namespace keelkv::server {
 namespace {
 
-// TestConnection would reject the arbitrary replies, so this client leaves them in its buffer.
-class PipelineClient final : public ClientExecutor {
- public:
-  explicit PipelineClient(PortExecutor& port) : ClientExecutor(port, 1) {
-    reset_execution_state();
-    use_gateway();
-  }
-
-  void send_pipeline() {
-    for (const std::string_view name : {"GET", "WATCH", "INCR"}) {
-      const std::array<std::string_view, 2> arguments{name, "key"};
-      MonotonicTime now = get_port_executor().read_clock();
-      execute_request(get_command_table().resolve_command(arguments), arguments, nullptr, now);
-    }
-    find_gateway_client()->flush(/*is_output_full=*/false);
-  }
-
- private:
-  void wake() override {}
-  bool is_leaving() const override { return false; }
-  void append_input(std::string_view /*bytes*/) override {}
-  void abort() override {}
-  void receive_message(const Message& /*message*/, const std::string* /*pattern*/) override {}
-};
-
 enum class Step : std::uint8_t {
   kSendPipeline,
   kExchangeFrames,
@@ -50,7 +25,8 @@ void run_steps(ByteReader reader) {
         return node.port.get_primary_streams().accept_stream(link, number, request);
       });
   node.link_to_primary = &gateway_end;
-  PipelineClient client(node.port);
+  TestConnection client(node.port, 1, /*handle_reply=*/nullptr);  // The replies are arbitrary.
+  client.get_connection().use_gateway();
   const auto close_link = [&] {
     gateway_end.close_streams();
     primary_end.close_streams();
@@ -69,7 +45,8 @@ void run_steps(ByteReader reader) {
   while (!reader.is_at_end()) {
     switch (static_cast<Step>(reader.read_byte() % std::to_underlying(Step::kCount))) {
       case Step::kSendPipeline:
-        client.send_pipeline();
+        client.append_input("GET key\r\nWATCH key\r\nINCR key\r\n");
+        node.run_worker();
         break;
       case Step::kExchangeFrames:
         exchange_frames();

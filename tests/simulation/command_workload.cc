@@ -108,9 +108,10 @@ class CommandPort::Client {
   }
 
   bool is_idle() const {
-    if (operations_.empty() || connection_->is_blocked_on_primary()) return true;
+    if (operations_.empty() || connection_->get_connection().is_blocked_on_primary()) return true;
     shard::Shard& shard = *port_.port_.find_shard();
-    if (!connection_->is_blocked() || shard.get_role() != shard::Role::kPrimary) return false;
+    if (!connection_->get_connection().is_blocked() || shard.get_role() != shard::Role::kPrimary)
+      return false;
     store::Transaction& transaction =
         shard.get_database().begin({.mode = store::TransactionMode::kReplica});
     const bool is_queue_empty = !transaction.open(consumed_queue_).exists();
@@ -236,10 +237,10 @@ class CommandPort::Client {
     return state;
   }
 
-  void send_commands(std::vector<Command> commands,
+  void send_commands(const std::vector<Command>& commands,
                      std::function<void(const Replies&)> handle_replies) {
     operations_.push_back({commands.size(), std::move(handle_replies)});
-    for (Command& command : commands) connection_->send_command(std::move(command));
+    for (const Command& command : commands) connection_->send_command(command);
   }
 
   // Only an operation that was sent before the client got UNCERTAIN may get kPublisherRefusal.

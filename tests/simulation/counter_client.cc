@@ -27,7 +27,7 @@ CounterClient::CounterClient(CommandWorkload& workload, SimulatedDataNode& node,
       counter_index_(workload.shown_counter_values.size()),
       connection_(port, id, std::bind_front(&CounterClient::handle_reply, this)) {
   workload.shown_counter_values.push_back(0);
-  connection_.use_gateway();
+  connection_.get_connection().use_gateway();
   if (counter_index_ % 4 == 3) send_command({}, {"READONLY"});
   schedule_batch();
 }
@@ -91,9 +91,10 @@ void CounterClient::send_group_reads() {
   send_command({Kind::kBlock}, {"EXEC"});
 }
 
-void CounterClient::send_command(const Request& request, server::TestConnection::Command command) {
+void CounterClient::send_command(const Request& request,
+                                 const server::TestConnection::Command& command) {
   requests_.push_back(request);
-  connection_.send_command(std::move(command));
+  connection_.send_command(command);
 }
 
 void CounterClient::handle_reply(const resp::Reply& reply) {

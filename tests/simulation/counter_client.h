@@ -29,7 +29,7 @@ class CounterClient {
   void send_request();
   void send_shared_read(std::size_t counter_index);
   void send_group_reads();
-  void send_command(const Request& request, server::TestConnection::Command command);
+  void send_command(const Request& request, const server::TestConnection::Command& command);
   void handle_reply(const resp::Reply& reply);
   void check_group_counter(std::int64_t value);
   void check_own_counter(std::int64_t value, bool is_increment);

@@ -5,8 +5,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "base/overloaded.h"
-#include "server/executor/client_executor.h"
-#include "server/executor/transaction_commands.h"
+#include "support/test_port.h"
 #include "unit/shard/scripted_log.h"
 
 namespace keelkv::simulation {
@@ -23,60 +22,30 @@ bool is_refusal(const resp::Reply& reply) {
 
 }  // namespace
 
-struct ReshardingCluster::Services {
-  commands::CommandTable commands{server::get_transaction_commands()};
-  server::RuntimeSettings settings{
-      .slow_log_threshold = 1h, .max_memory_bytes = kGiB, .max_request_bytes = kGiB};
-  server::SharedState state{.topology = std::make_shared<control::Topology>(),
-                            .users = std::make_shared<server::UserTable>(
-                                server::UserCodec(commands, "").decode_users({}))};
-  server::UserDirectory users{state.users, 24h};
-  std::atomic<std::int64_t> data_bytes = 0;
-};
-
-class ReshardingCluster::Copy final : public server::PortExecutor {
+// execute_once() drives the requests, so the port's scheduled actions never run.
+class ReshardingCluster::Copy final : private server::TestWorker {
  public:
-  Copy(Services& services, ShardId id, const SlotSet& slots, Duration time)
-      : PortExecutor({services.commands, services.state, services.users, services.settings,
-                      services.data_bytes, "self"},
-                     {}, {}),
-        log(id, make_slot_ranges(slots)) {
+  Copy(ShardId id, const SlotSet& slots, Duration time)
+      : log(id, make_slot_ranges(slots)), port(*this, log.shard) {
     log.now += time;
-    set_shard(&log.shard);
+    port.settings.commands.max_inline_work = SIZE_MAX;
   }
-  ~Copy() override { set_shard(nullptr); }
-
-  MonotonicTime read_clock() const override { return log.now; }
 
   shard::ScriptedCopy log;
+  server::TestPort port;
 
  private:
-  void schedule_deferred_work() override {}
-  void schedule_deferred_work_at(MonotonicTime /*time*/) override {}
-  void confirm_users(std::uint64_t /*client_id*/, Duration /*timeout*/) override {}
-  void handle_write() override {}
-  server::Link* find_link(const std::string& /*node_name*/) override { return nullptr; }
-  std::unique_ptr<server::ClientExecutor> make_forwarded_executor() override { return nullptr; }
-  void send_messages(std::vector<server::Message> /*messages*/) override {}
-};
-
-class ReshardingCluster::Client final : public server::ClientExecutor {
- public:
-  explicit Client(Copy& copy) : ClientExecutor(copy, 1) { reset_execution_state(); }
-
-  void wake() override {}
-  void append_input(std::string_view /*bytes*/) override {}
-  void abort() override {}
-  bool is_leaving() const override { return false; }
-  void receive_message(const server::Message& /*message*/,
-                       const std::string* /*pattern*/) override {}
+  MonotonicTime read_clock() const override { return log.now; }
+  void schedule_at(MonotonicTime /*time*/, std::function<void()> /*action*/) override {}
+  void schedule_offload_step(std::function<void()> /*action*/) override {}
+  void handle_message(const server::Message& /*message*/) override {}
 };
 
 struct ReshardingCluster::ShardGroup {
-  ShardGroup(Services& services, ShardId id, const SlotSet& slots, Duration time)
+  ShardGroup(ShardId id, const SlotSet& slots, Duration time)
       : mapped_slots(slots),
-        primary(std::make_unique<Copy>(services, id, slots, time)),
-        replica(std::make_unique<Copy>(services, id, slots, time)) {
+        primary(std::make_unique<Copy>(id, slots, time)),
+        replica(std::make_unique<Copy>(id, slots, time)) {
     start_term();
   }
 
@@ -102,9 +71,8 @@ struct ReshardingCluster::ShardGroup {
 };
 
 ReshardingCluster::ReshardingCluster(std::uint64_t seed)
-    : random_(seed), has_faults_(draw(4) != 0), services_(std::make_unique<Services>()) {
-  services_->users.record_confirmation({});
-  groups_.push_back(std::make_unique<ShardGroup>(*services_, 0, SlotSet().set(), time_));
+    : random_(seed), has_faults_(draw(4) != 0) {
+  groups_.push_back(std::make_unique<ShardGroup>(0, SlotSet().set(), time_));
 }
 
 ReshardingCluster::~ReshardingCluster() = default;
@@ -135,16 +103,18 @@ resp::Reply ReshardingCluster::execute_on_replica(ShardId shard_id,
 
 resp::Reply ReshardingCluster::execute_once(Copy& copy, const std::vector<Command>& commands,
                                             bool is_read_only) {
-  Client client(copy);
+  server::TestConnection test_connection(copy.port, 1, /*handle_reply=*/nullptr);
+  server::ClientConnection& client = test_connection.get_connection();
   client.set_read_only(is_read_only);
   resp::Reply reply;
   for (const Command& command : commands) {
     const std::vector<std::string_view> arguments(command.begin(), command.end());
-    const commands::CommandSpec* spec = services_->commands.resolve_command(arguments);
+    const commands::CommandSpec* spec = client.get_command_table().resolve_command(arguments);
     for (;; run_step()) {
-      copy.refresh_shard_time();
-      MonotonicTime now = copy.read_clock();
-      if (client.execute_request(spec, arguments, nullptr, now)) break;
+      copy.port.refresh_shard_time();
+      MonotonicTime now = copy.log.now;
+      server::ClientRequest request{spec, arguments};
+      if (client.execute_request(request, now)) break;
     }
     slots_at_last_execution_ = copy.log.shard.get_slot_ownership().get_owned_slots();
     std::string output;
@@ -245,9 +215,9 @@ void ReshardingCluster::fail_over(ShardGroup& group) {
   shard::ScriptedSession& session = *group.primary->log.session;
   std::copy_n(session.uncommitted_records.begin(), draw(session.uncommitted_records.size() + 1),
               std::back_inserter(group.unfed_records));
-  group.primary->handle_shard_state_change();
+  group.primary->port.handle_shard_state_change();
   session.depose();
-  group.primary->handle_shard_state_change();
+  group.primary->port.handle_shard_state_change();
   if (!group.unfed_records.empty()) session.deliver(group.unfed_records, /*is_own=*/true);
   group.feed_replica();
   std::swap(group.primary, group.replica);
@@ -292,7 +262,7 @@ void ReshardingCluster::plan_move() {
   if (move.source == move.target) {
     if (shard_ids.size() == kMaxListedShardCount || draw(2) == 0) return;
     move.target = groups_.size();
-    groups_.push_back(std::make_unique<ShardGroup>(*services_, move.target, SlotSet(), time_));
+    groups_.push_back(std::make_unique<ShardGroup>(move.target, SlotSet(), time_));
   }
   move.slots = groups_[move.source]->mapped_slots;
   std::size_t kept_count = draw(4) == 0 ? 0 : move.slots.count() / 2;

@@ -54,9 +54,7 @@ class ReshardingCluster {
   void settle();
 
  private:
-  struct Services;
   class Copy;
-  class Client;
   struct ShardGroup;
 
   struct Move {
@@ -89,7 +87,6 @@ class ReshardingCluster {
   bool has_faults_;
   bool is_moving_ = false;
   bool is_settling_ = false;
-  std::unique_ptr<Services> services_;
   std::vector<std::unique_ptr<ShardGroup>> groups_;  // The vector is indexed by shard ID.
   std::vector<Move> moves_;                          // Element i has the move id i + 1.
   std::deque<Message> messages_;

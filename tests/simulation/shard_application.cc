@@ -73,9 +73,10 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     for (; !unexecuted_.empty(); unexecuted_.pop_front()) {
       Operation& operation = unexecuted_.front();
       const bool is_write = operation.token != 0;
-      const shard::Request request{.access = is_write ? shard::Access::kWrite : read_access_,
-                                   .slot = get_key_slot(get_key_name(operation.key_index)),
-                                   .may_read_committed = !is_write && scheduler_.draw_chance(0.5)};
+      const shard::Operation request{
+          .access = is_write ? shard::Access::kWrite : read_access_,
+          .slot = get_key_slot(get_key_name(operation.key_index)),
+          .may_read_committed = !is_write && scheduler_.draw_chance(0.5)};
       if (marked_count_ == 0) gate_.get_time_wait().forget_arrival_time();
       const shard::Admission admission = execute_request(request, operation);
       if (admission == shard::Admission::kWait) {
@@ -89,7 +90,7 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     if (!gate_.is_empty()) node_.get_worker().schedule(20us, [this] { receive_replies(); });
   }
 
-  shard::Admission execute_request(const shard::Request& request, Operation& operation) {
+  shard::Admission execute_request(const shard::Operation& request, Operation& operation) {
     const shard::Admission admission = shard_.admit(gate_, request);
     if (admission != shard::Admission::kExecute) return admission;
     operation.may_be_stale = shard_.get_role() != shard::Role::kPrimary;
@@ -99,25 +100,25 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     shard_.execute(gate_, request, [&](store::Transaction& transaction) {
       gate_.get_buffer() += '+' + encode(encode(execute_operation(transaction, operation)));
     });
-    const std::optional<shard::Request> postponed =
+    const std::optional<shard::Operation> postponed =
         shard_.get_command_runner().take_postponed_request();
     return postponed ? shard_.admit(gate_, *postponed) : admission;
   }
 
-  shard::Admission start_fork(const shard::Request& request, const Operation& operation) {
+  shard::Admission start_fork(const shard::Operation& request, const Operation& operation) {
     const auto forked = std::make_shared<ForkedOperation>(
         operation, [this, request, lifetime = std::weak_ptr(lifetime_)](
                        const TokenSequence* reply, const shard::Dependency& dependency) {
           if (!lifetime.expired()) finish_fork(request, reply, dependency);
         });
     shard_.get_slow_command_runner().start_fork(gate_, request, forked->make_keys(), forked);
-    const std::optional<shard::Request> postponed =
+    const std::optional<shard::Operation> postponed =
         shard_.get_command_runner().take_postponed_request();
     is_forked_ = !postponed;
     return postponed ? shard_.admit(gate_, *postponed) : shard::Admission::kWait;
   }
 
-  void finish_fork(const shard::Request& request, const TokenSequence* reply,
+  void finish_fork(const shard::Operation& request, const TokenSequence* reply,
                    const shard::Dependency& dependency) {
     is_forked_ = false;
     handle_gate_wakeup();
@@ -164,8 +165,8 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     }
   }
 
-  void write_refusal(std::string& output, std::optional<Slot> /*slot*/) override {
-    output += "-MOVED\r\n";
+  void write_failed_reply(const shard::FailedReply& reply, std::string& output) override {
+    output += reply.is_uncertain ? fmt::format("-{}\r\n", shard::kUncertainError) : "-MOVED\r\n";
   }
 
   ShardApplication& application_;

@@ -27,9 +27,9 @@ void SlotConnection::reconnect() {
     progress_time_ = worker_.get_scheduler().get_time();
     client_->handle_reply(std::move(reply));
   });
-  client_.emplace(workload_, hash_tag_, is_replica_reader_, [this](slot_check::Command command) {
-    connection_->send_command(std::move(command));
-  });
+  client_.emplace(
+      workload_, hash_tag_, is_replica_reader_,
+      [this](const slot_check::Command& command) { connection_->send_command(command); });
 }
 
 void SlotConnection::schedule_operation() {

@@ -10,17 +10,17 @@ namespace {
 using commands::Arguments;
 using resp::ReplyWriter;
 
-void execute_ping(ClientExecutor& /*client*/, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_ping(Session& /*client*/, Arguments /*arguments*/, ReplyWriter& reply) {
   reply.write_simple_string("PONG");
 }
 
-void execute_publish(ClientExecutor& client, Arguments arguments, ReplyWriter& reply) {
+void execute_publish(Session& client, Arguments arguments, ReplyWriter& reply) {
   client.get_port_executor().get_outbox().add_message(
       {MessageScope::kCluster, std::string(arguments[1]), std::string(arguments[2])});
   reply.write_integer(0);
 }
 
-void execute_readonly(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_readonly(Session& client, Arguments /*arguments*/, ReplyWriter& reply) {
   client.set_read_only(true);
   reply.write_ok();
 }
@@ -52,6 +52,16 @@ std::shared_ptr<const UserTable> get_user_table() {
 
 }  // namespace
 
+void TestScheduler::schedule_slice() {
+  if (std::exchange(is_slice_scheduled_, true)) return;
+  worker_.schedule_at(read_clock(), [this] {
+    scheduler_.run_slice(read_clock());
+    is_slice_scheduled_ = false;
+    if (scheduler_.has_ready_sessions()) schedule_slice();
+    for (const std::function<void()>& deliver : std::exchange(deliveries_, {})) deliver();
+  });
+}
+
 TestContext::TestContext(TestWorker& test_worker)
     : worker(test_worker),
       settings{.slow_log_threshold = Duration::max(),
@@ -60,7 +70,8 @@ TestContext::TestContext(TestWorker& test_worker)
       state{.topology = make_topology(kNewestClusterVersion), .users = get_user_table()},
       users(state.users, 48h),
       offload_thread(
-          [this] { worker.schedule_offload_step([this] { offload_thread.run_step(); }); }) {
+          [this] { worker.schedule_offload_step([this] { offload_thread.run_step(); }); }),
+      scheduler(worker, get_command_table()) {
   users.record_confirmation(worker.read_clock() + 24h);
 }
 
@@ -71,6 +82,8 @@ TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_vie
                     .users = users,
                     .settings = settings,
                     .data_bytes = data_bytes,
+                    .scheduler = scheduler.get_scheduler(),
+                    .buffer_totals = buffer_totals,
                     .node_name = shard.get_options().node_name,
                     .site = site,
                     .offload_thread = &offload_thread},
@@ -78,18 +91,13 @@ TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_vie
   set_shard(&shard);
 }
 
-std::unique_ptr<ClientExecutor> TestPort::make_forwarded_executor() {
-  forwarded_ids_.push_back(next_forwarded_id_++);
-  return std::make_unique<TestConnection>(*this, forwarded_ids_.back(), nullptr);
-}
-
 void TestPort::set_cluster_version(ClusterVersion version) {
   state.topology = make_topology(version);
 }
 
-std::size_t TestPort::count_forwarded_clients() {
-  std::erase_if(forwarded_ids_, [this](std::uint64_t id) { return find_client(id) == nullptr; });
-  return forwarded_ids_.size();
+std::size_t TestPort::count_forwarded_clients() const {
+  return std::ranges::count_if(
+      get_sessions(), [](const auto& entry) { return entry.second->find_connection() == nullptr; });
 }
 
 void TestPort::schedule_deferred_work_at(MonotonicTime time) {
@@ -104,69 +112,83 @@ void TestPort::send_messages(std::vector<Message> messages) {
   for (const Message& message : messages) worker.handle_message(message);
 }
 
-void TestPort::confirm_users(std::uint64_t client_id, Duration /*timeout*/) {
-  worker.schedule_at(read_clock(), [this, client_id] {
-    if (ClientExecutor* client = find_client(client_id)) client->handle_confirmation(true);
-  });
+std::function<void(PortExecutor::SessionTask)> TestPort::make_session_poster(
+    std::uint64_t session_id) {
+  return [this, session_id](SessionTask task) {
+    worker.schedule_at(read_clock(),
+                       [this, session_id, task = std::make_shared<SessionTask>(std::move(task))] {
+                         if (Session* session = find_session(session_id)) (*task)(*session);
+                       });
+  };
 }
+
+void TestPort::confirm_users(std::uint64_t session_id, Duration /*timeout*/) {
+  make_session_poster(session_id)([](Session& session) { session.handle_confirmation(true); });
+}
+
+// Its client reads all output at once.
+class TestConnection::Transport final : public ClientTransport {
+ public:
+  explicit Transport(TestConnection& client) : client_(client) {}
+
+  std::size_t send_replies(shard::ReplyGate& gate) override {
+    const std::size_t previous_size = client_.output_.size();
+    gate.release_replies(client_.output_);
+    const std::size_t byte_count = client_.output_.size() - previous_size;
+    sent_bytes_ += byte_count;
+    if (previous_size == 0 && byte_count > 0) {
+      client_.port_.scheduler.schedule_delivery(
+          guard_action([&client = client_] { client.deliver_replies(); }));
+    }
+    return byte_count;
+  }
+  std::size_t get_queued_bytes() const override { return 0; }
+  std::uint64_t get_total_sent_bytes() const override { return sent_bytes_; }
+  std::optional<MonotonicTime> find_last_send_time() const override { return std::nullopt; }
+  void request_drain_notification() override {}
+  void set_input_paused(bool /*is_paused*/) override {}
+  void close_after_flush() override { client_.is_closed_ = true; }
+  void free_empty_buffers() override {}
+  void start_timer(Timer /*timer*/, Duration delay, std::function<void()> action) override {
+    client_.port_.worker.schedule_at(client_.port_.read_clock() + delay,
+                                     guard_action(std::move(action)));
+  }
+  std::unique_ptr<InputMemoryWait> start_memory_wait(MemoryBudget& /*budget*/,
+                                                     std::function<void()> /*retry*/) override {
+    return nullptr;
+  }
+
+ private:
+  // The result does nothing once the client is destroyed.
+  std::function<void()> guard_action(std::function<void()> action) const {
+    return [lifetime = std::weak_ptr(client_.lifetime_), action = std::move(action)] {
+      if (!lifetime.expired()) action();
+    };
+  }
+
+  TestConnection& client_;
+  std::uint64_t sent_bytes_ = 0;
+};
 
 TestConnection::TestConnection(TestPort& port, std::uint64_t id, ReplyHandler handle_reply)
-    : ClientExecutor(port, id), port_(port), handle_reply_(std::move(handle_reply)) {
-  reset_execution_state();
-  if (handle_reply_ && port.worker.should_use_gateway()) use_gateway();
+    : port_(port),
+      handle_reply_(std::move(handle_reply)),
+      connection_(port, id, [this](io::StreamHandler& handler) {
+        handler_ = &handler;
+        return std::make_unique<Transport>(*this);
+      }) {
+  if (port.worker.should_use_gateway()) connection_.use_gateway();
 }
 
-void TestConnection::send_command(Command command) {
-  input_.push_back(std::move(command));
-  get_output().get_gate().record_arrival(port_.find_shard()->get_log_session().get_read_round());
-  wake();
-}
-
-void TestConnection::append_input(std::string_view bytes) {
-  unparsed_input_ += bytes;
-  while (true) {
-    std::vector<std::string_view> arguments;
-    resp::RequestParser parser;  // It owns the arguments of an inline request.
-    const resp::ParseResult result = parser.parse(unparsed_input_, arguments);
-    if (result.status != resp::ParseStatus::kComplete) return;
-    if (!arguments.empty()) send_command({arguments.begin(), arguments.end()});
-    unparsed_input_.erase(0, result.byte_count);
-  }
-}
-
-void TestConnection::wake() {
-  if (std::exchange(is_wakeup_scheduled_, true)) return;
-  port_.worker.schedule_at(port_.read_clock(), [&port = port_, id = get_id()] {
-    if (auto* connection = static_cast<TestConnection*>(port.find_client(id))) {
-      connection->handle_wakeup();
-    }
-  });
-}
-
-void TestConnection::handle_wakeup() {
-  is_wakeup_scheduled_ = false;
-  continue_blocked_command();
-  deliver_replies();
-  port_.refresh_shard_time();
-  MonotonicTime now = port_.read_clock();
-  for (; !input_.empty() && !has_pending_request(); input_.pop_front()) {
-    if (find_forwarded_client() != nullptr && !find_forwarded_client()->can_execute()) break;
-    const std::vector<std::string_view> arguments(input_.front().begin(), input_.front().end());
-    const commands::CommandSpec* spec = get_command_table().resolve_command(arguments);
-    if (!execute_request(spec, arguments, nullptr, now)) break;
-    get_output().get_gate().get_time_wait().forget_arrival_time();
-  }
-  if (input_.empty() && !has_pending_request()) forget_earlier_waits();
-  deliver_replies();
+void TestConnection::send_command(const Command& command) {
+  std::string bytes;
+  resp::ReplyWriter(bytes).write_bulk_string_array(command);
+  append_input(bytes);
 }
 
 void TestConnection::deliver_replies() {
-  if (ForwardedClient* client = find_forwarded_client()) return client->send_replies();
-  if (GatewayClient* client = find_gateway_client()) client->flush(/*is_output_full=*/false);
-  std::string output;
-  get_output().get_gate().release_replies(output);
-  if (get_output().get_gate().is_empty()) get_output().forget_released_replies();
-  for (std::string_view remaining = output; !remaining.empty();) {
+  const std::string output = std::exchange(output_, {});
+  for (std::string_view remaining = output; handle_reply_ && !remaining.empty();) {
     resp::Reply reply;
     const resp::ParseResult result = resp::parse_reply(remaining, reply);
     KEELKV_CHECK(result.status == resp::ParseStatus::kComplete, "invalid reply {:?}", output);

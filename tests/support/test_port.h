@@ -1,13 +1,14 @@
-// This file provides the production command executor with neither sockets nor an event loop.
+// This file provides the production connection, scheduler and executor with neither sockets nor an
+// event loop.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <string>
 #include <vector>
 
 #include "resp/reply_parser.h"
-#include "server/executor/client_executor.h"
+#include "server/connection/client_connection.h"
+#include "server/request_scheduler.h"
 #include "support/stepped_offload_thread.h"
 
 namespace keelkv::server {
@@ -31,6 +32,31 @@ class TestWorker {
   virtual bool should_use_gateway() { return false; }
 };
 
+// Runs a RequestScheduler in the actions of a TestWorker. Like an event loop, it delivers the
+// connections' output after each call.
+class TestScheduler final : private RequestScheduler::Host {
+ public:
+  TestScheduler(TestWorker& worker, const commands::CommandTable& table)
+      : worker_(worker), scheduler_(*this, table, /*write_timeout=*/1s, /*sampler=*/nullptr) {}
+
+  RequestScheduler& get_scheduler() { return scheduler_; }
+  void schedule_delivery(std::function<void()> deliver) {
+    deliveries_.push_back(std::move(deliver));
+  }
+
+ private:
+  MonotonicTime read_clock() const override { return worker_.read_clock(); }
+  void schedule_slice() override;
+  void schedule_wakeups() override { schedule_slice(); }
+  void flush_links() override {}
+  void start_confirmation() override {}
+
+  TestWorker& worker_;
+  RequestScheduler scheduler_;
+  bool is_slice_scheduled_ = false;
+  std::vector<std::function<void()>> deliveries_;
+};
+
 // Represents the objects to which an ExecutorContext refers.
 struct TestContext {
   explicit TestContext(TestWorker& test_worker);
@@ -41,6 +67,8 @@ struct TestContext {
   UserDirectory users;
   std::atomic<std::int64_t> data_bytes = 0;
   SteppedOffloadThread offload_thread;
+  BufferTotals buffer_totals;
+  TestScheduler scheduler;
 };
 
 // It has the data commands, the transaction commands, MIGRATION, PING, PUBLISH and READONLY.
@@ -52,8 +80,7 @@ class TestPort final : public TestContext, public PortExecutor {
 
   MonotonicTime read_clock() const override { return worker.read_clock(); }
   Link* find_link(const std::string& node_name) override { return worker.find_link(node_name); }
-  std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
-  std::size_t count_forwarded_clients();
+  std::size_t count_forwarded_clients() const;
   void set_cluster_version(ClusterVersion version);
   std::unique_ptr<RemoteReservation> open_memory_reservation(bool is_removal) override {
     return worker.open_memory_reservation(is_removal);
@@ -67,39 +94,52 @@ class TestPort final : public TestContext, public PortExecutor {
   void schedule_deferred_work_at(MonotonicTime time) override;
   void handle_write() override {}
   void send_messages(std::vector<Message> messages) override;
-  void confirm_users(std::uint64_t client_id, Duration timeout) override;
+  std::uint64_t allocate_session_id() override { return next_forwarded_id_++; }
+  ReadRound get_read_round() const override {
+    return find_shard()->get_log_session().get_read_round();
+  }
+  std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) override;
+  void run_short_task(std::function<void()> task) override { task(); }
+  // The tests own the connections.
+  void destroy_connection(std::uint64_t /*id*/) override {}
+  void schedule_connection_destruction(std::uint64_t /*id*/) override {}
+  void confirm_users(std::uint64_t session_id, Duration timeout) override;
 
   std::set<MonotonicTime> scheduled_times_;
   std::uint64_t next_forwarded_id_ = std::uint64_t{1} << 32;
-  std::vector<std::uint64_t> forwarded_ids_;
 };
 
-class TestConnection final : public ClientExecutor {
+// Represents a client at the other end of a ClientConnection.
+class TestConnection {
  public:
   using Command = std::vector<std::string>;
   using ReplyHandler = std::function<void(resp::Reply reply)>;
 
-  // `handle_reply` may call send_command().
+  // `handle_reply` may call send_command(). If it is null, the output is discarded unparsed.
   TestConnection(TestPort& port, std::uint64_t id, ReplyHandler handle_reply);
 
-  void send_command(Command command);
-  void wake() override;
-  bool is_leaving() const override {
-    return find_forwarded_client() != nullptr && find_forwarded_client()->is_leaving();
-  }
-  void append_input(std::string_view bytes) override;
-  void abort() override {}
+  void send_command(const Command& command);
+  void append_input(std::string_view bytes) { handler_->handle_input(bytes); }
+  // The client shuts down its sending side.
+  void end_input() { handler_->handle_end_of_input(); }
+  // Returns whether the server has closed the connection.
+  bool is_closed() const { return is_closed_; }
+
+  ClientConnection& get_connection() { return connection_; }
+  const ClientConnection& get_connection() const { return connection_; }
 
  private:
-  void receive_message(const Message& /*message*/, const std::string* /*pattern*/) override {}
-  void handle_wakeup();
+  class Transport;
+
   void deliver_replies();
 
   TestPort& port_;
   const ReplyHandler handle_reply_;
-  std::deque<Command> input_;
-  std::string unparsed_input_;
-  bool is_wakeup_scheduled_ = false;
+  const std::shared_ptr<const void> lifetime_ = std::make_shared<char>();
+  io::StreamHandler* handler_ = nullptr;
+  std::string output_;
+  bool is_closed_ = false;
+  ClientConnection connection_;
 };
 
 }  // namespace keelkv::server

@@ -12,6 +12,13 @@ namespace {
 constexpr std::string_view kMemoryLimitError =
     "OOM command not allowed when used memory > 'maxmemory'.";
 
+// Returns `error`.
+std::string refuse_write(CommandContext& context, Outcome outcome, std::string_view error) {
+  if (outcome == Outcome::kOutOfSpace) context.transaction.mark_refused_write();
+  context.environment.record_refusal(outcome, error);
+  return std::string(error);
+}
+
 }  // namespace
 
 ScriptCall::ScriptCall(CommandContext& context, std::uint32_t flags, bool is_read_only_command,
@@ -28,11 +35,12 @@ ScriptCall::ScriptCall(CommandContext& context, std::uint32_t flags, bool is_rea
     throw_error("ERR Can not execute a script with write flag using *_ro command.");
   }
   if (context.transaction.is_read_only()) {
-    throw_error("READONLY Can not run script with write flag on readonly replica");
+    throw CommandError(
+        refuse_write(context, Outcome::kReadOnly,
+                     "READONLY Can not run script with write flag on readonly replica"));
   }
   if ((flags & kAllowOom) == 0 && context.environment.is_memory_limit_reached()) {
-    context.transaction.mark_refused_write();
-    throw_error("{}", kMemoryLimitError);
+    throw CommandError(refuse_write(context, Outcome::kOutOfSpace, kMemoryLimitError));
   }
 }
 
@@ -71,17 +79,16 @@ std::optional<std::string> ScriptCall::find_refusal(const CommandSpec* spec, Arg
   if (std::optional<std::string> error = environment.check_script_command(*spec, arguments))
     return error;
   if (spec->has_flag(kWrite) && context_.transaction.is_read_only()) {
-    return "READONLY You can't write against a read only replica.";
+    return refuse_write(context_, Outcome::kReadOnly,
+                        "READONLY You can't write against a read only replica.");
   }
   // Deletions are refused too, so that a script is never stopped between two of its writes.
   if (spec->has_flag(kWrite) && environment.get_log_space_level() != SpaceLevel::kAvailable) {
-    context_.transaction.mark_refused_write();
-    return std::string(kLogSpaceError);
+    return refuse_write(context_, Outcome::kOutOfSpace, kLogSpaceError);
   }
   if (is_subject_to_memory_limit_ && spec->has_flag(kDenyOom) &&
       environment.is_memory_limit_reached()) {
-    context_.transaction.mark_refused_write();
-    return std::string(kMemoryLimitError);
+    return refuse_write(context_, Outcome::kOutOfSpace, kMemoryLimitError);
   }
   return std::nullopt;
 }

@@ -20,7 +20,7 @@ struct Candidate {
     return std::string_view(line).substr(begin, line.find(' ', begin) - begin);
   }
 
-  const Session& session;
+  const ClientConnection& session;
   std::string line = {};
 };
 
@@ -85,7 +85,8 @@ SessionFilter parse_filter(std::string_view name, ArgumentReader& reader) {
 }
 
 // `skips_caller` is the default of the option SKIPME.
-std::vector<Session*> select_sessions(Session& caller, ArgumentReader reader, bool skips_caller) {
+std::vector<ClientConnection*> select_sessions(Session& caller, ArgumentReader reader,
+                                               bool skips_caller) {
   std::vector<SessionFilter> filters;
   while (reader.has_next()) {
     if (reader.accept_keyword("skipme", 1)) {
@@ -97,9 +98,9 @@ std::vector<Session*> select_sessions(Session& caller, ArgumentReader reader, bo
   }
   if (filters.size() > kMaxFilterCount)
     throw_error("ERR {} filters exceed the limit of {}", filters.size(), kMaxFilterCount);
-  std::vector<Session*> sessions;
-  for (const auto& entry : caller.get_port().get_sessions()) {
-    Session& session = *entry.second;
+  std::vector<ClientConnection*> sessions;
+  for (const auto& entry : caller.get_port().get_connections()) {
+    ClientConnection& session = *entry.second;
     Candidate candidate{session};
     const auto accepts = [&](const SessionFilter& filter) { return filter(candidate); };
     if ((!skips_caller || &session != &caller) && std::ranges::all_of(filters, accepts)) {
@@ -112,7 +113,7 @@ std::vector<Session*> select_sessions(Session& caller, ArgumentReader reader, bo
 void execute_list(Session& session, Arguments arguments, ReplyWriter& reply) {
   const MonotonicTime now = MonotonicClock::now();
   std::string text;
-  for (const Session* selected : select_sessions(session, {arguments, 2}, false)) {
+  for (const ClientConnection* selected : select_sessions(session, {arguments, 2}, false)) {
     text += selected->describe(now) + '\n';
   }
   reply.write_verbatim_string(text);
@@ -121,17 +122,17 @@ void execute_list(Session& session, Arguments arguments, ReplyWriter& reply) {
 void execute_kill(Session& session, Arguments arguments, ReplyWriter& reply) {
   const bool is_address_form = arguments.size() == 3;
   const std::array<std::string_view, 2> address_filter{"addr", arguments[2]};
-  const std::vector<Session*> sessions = is_address_form
-                                             ? select_sessions(session, {address_filter, 0}, false)
-                                             : select_sessions(session, {arguments, 2}, true);
+  const std::vector<ClientConnection*> sessions =
+      is_address_form ? select_sessions(session, {address_filter, 0}, false)
+                      : select_sessions(session, {arguments, 2}, true);
   if (is_address_form && sessions.empty()) throw_error("ERR No such client");
-  for (Session* selected : sessions) {
+  for (ClientConnection* selected : sessions) {
     selected == &session ? selected->close_after_replies() : selected->close_or_abort();
   }
   is_address_form ? reply.write_ok() : reply.write_integer(sessions.size());
 }
 
-void execute_info(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_info(ClientConnection& session, Arguments /*arguments*/, ReplyWriter& reply) {
   reply.write_verbatim_string(session.describe(MonotonicClock::now()) + '\n');
 }
 
@@ -176,14 +177,16 @@ void execute_reply(Session& session, Arguments arguments, ReplyWriter& reply) {
 
 void execute_unblock(Session& session, Arguments arguments, ReplyWriter& reply) {
   ArgumentReader reader(arguments, 2);
-  Session* const target = session.get_port().find_session(reader.read_integer());
+  ClientConnection* const target = session.get_port().find_connection(reader.read_integer());
   const bool sends_error = reader.accept_keyword("error");
   if (!sends_error) reader.accept_keyword("timeout");
   if (reader.has_next()) throw_error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
   const bool is_blocked =
       target != nullptr && (target->is_blocked() || target->is_blocked_on_primary());
   if (is_blocked)
-    target->unblock(sends_error ? "UNBLOCKED client unblocked via CLIENT UNBLOCK" : "");
+    target->unblock(
+        sends_error ? std::optional(make_rejection("UNBLOCKED client unblocked via CLIENT UNBLOCK"))
+                    : std::nullopt);
   reply.write_integer(is_blocked ? 1 : 0);
 }
 

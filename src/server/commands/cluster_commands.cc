@@ -44,9 +44,8 @@ std::vector<control::ShardRoute> restore_slot_owners(const TopologyView& view,
 
 void execute_slots(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   TopologyView view = make_initialized_view(session);
-  // node-redis ignores the address in MOVED. Other clients may reject an empty range.
   std::vector<control::ShardRoute> shards;
-  if (session.get_info().library_name.starts_with("node-redis")) {
+  if (get_client_library(session.get_info().library_name).needs_current_slot_owners) {
     shards = restore_slot_owners(view, session.get_port().get_topology());
     view.shards = shards;
   }

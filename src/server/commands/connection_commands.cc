@@ -86,7 +86,8 @@ void execute_hello(Session& session, Arguments arguments, ReplyWriter& reply) {
 void execute_ping(Session& session, Arguments arguments, ReplyWriter& reply) {
   if (arguments.size() > 2) throw_arity_error("ping");
   const bool has_message = arguments.size() == 2;
-  if (session.has_subscriptions() && !reply.is_resp3()) {
+  const ClientConnection* const connection = session.find_connection();
+  if (connection != nullptr && connection->has_subscriptions() && !reply.is_resp3()) {
     reply.write_bulk_string_array(
         std::array<std::string_view, 2>{"pong", has_message ? arguments[1] : ""});
   } else {
@@ -116,12 +117,12 @@ void execute_time(Session& session, Arguments /*arguments*/, ReplyWriter& reply)
   reply.write_bulk_integer(elapsed % 1s / 1us);
 }
 
-void execute_quit(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_quit(ClientConnection& session, Arguments /*arguments*/, ReplyWriter& reply) {
   reply.write_ok();
   session.close_after_replies();
 }
 
-void execute_reset(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_reset(ClientConnection& session, Arguments /*arguments*/, ReplyWriter& reply) {
   session.reset();
   reply.write_simple_string("RESET");
 }
@@ -133,7 +134,8 @@ void execute_read_mode(Session& session, Arguments /*arguments*/, ReplyWriter& r
 }
 
 // A web page can make a browser send an HTTP request here, whose body would run as inline commands.
-void reject_http_request(Session& session, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
+void reject_http_request(ClientConnection& session, Arguments /*arguments*/,
+                         ReplyWriter& /*reply*/) {
   log_debug("closing client {}, which sent an HTTP request", session.get_info().address);
   session.close_after_replies();
 }
@@ -163,7 +165,7 @@ void execute_wait(CommandContext& context) {
   context.transaction.depend_on_all_writes();
   bool is_waiting = false;
   context.environment.use_session([&](Environment& environment) {
-    auto& session = static_cast<Session&>(environment);
+    auto& session = get_session(environment);
     is_waiting =
         session.get_request_state() == RequestState::kExecuting && !session.is_in_nested_command();
     if (!is_waiting) return;

@@ -133,7 +133,7 @@ void execute_latency_histogram(Session& session, Arguments arguments, ReplyWrite
   reply.insert_map_header(position, command_count);
 }
 
-void execute_monitor(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_monitor(ClientConnection& session, Arguments /*arguments*/, ReplyWriter& reply) {
   get_recorder(session).add_monitor(session.get_id(), [&session](std::string_view line) {
     session.push_output([&] { session.get_reply().write_simple_string(line); });
   });

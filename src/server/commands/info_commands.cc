@@ -85,13 +85,13 @@ void add_server_fields(const Session& session, InfoText& info) {
 
 void add_client_fields(const Session& session, InfoText& info) {
   ClientPort& port = session.get_port();
-  info.add_field("connected_clients", port.get_sessions().size());
+  info.add_field("connected_clients", port.get_connections().size());
   info.add_field("maxclients", port.get_node().configuration.server.max_clients);
   // The primary's own registry already has the commands that its gateway has forwarded.
   const std::size_t forwarded_count =
       port.get_role() == shard::Role::kPrimary
           ? 0
-          : std::ranges::count_if(port.get_sessions(), [](const auto& entry) {
+          : std::ranges::count_if(port.get_connections(), [](const auto& entry) {
               return entry.second->is_blocked_on_primary();
             });
   info.add_field("blocked_clients", forwarded_count +

@@ -16,12 +16,12 @@ void check_patterns(Arguments patterns) {
 }
 
 template <SubscriptionKind kKind>
-void execute_subscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+void execute_subscribe(ClientConnection& session, Arguments arguments, ReplyWriter& /*reply*/) {
   if (kKind == kPattern) check_patterns(arguments.subspan(1));
   if (session.get_port().redirects_subscriptions(session) ||
       (kKind == kShardChannel &&
        session.get_port().redirects_shard_channel(session, arguments[1]))) {
-    throw_error("{}", session.describe_redirection(get_key_slot(arguments[1])));
+    throw_error("{}", session.make_redirection(get_key_slot(arguments[1])).error);
   }
   if (session.get_port().misses_messages()) {
     session.close_after_replies();
@@ -33,7 +33,7 @@ void execute_subscribe(Session& session, Arguments arguments, ReplyWriter& /*rep
 }
 
 template <SubscriptionKind kKind>
-void execute_unsubscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+void execute_unsubscribe(ClientConnection& session, Arguments arguments, ReplyWriter& /*reply*/) {
   ClientPort& port = session.get_port();
   for (const std::string_view name : arguments.subspan(1)) port.unsubscribe(session, kKind, name);
   if (arguments.size() > 1) return;

@@ -25,9 +25,8 @@ using resp::ReplyWriter;
 template <typename Query>
 auto query_port(const commands::CommandContext& context, Query query) {
   std::invoke_result_t<Query, ClientPort&> result{};
-  context.environment.use_session([&](commands::Environment& session) {
-    result = query(static_cast<Session&>(session).get_port());
-  });
+  context.environment.use_session(
+      [&](commands::Environment& session) { result = query(get_session(session).get_port()); });
   return result;
 }
 

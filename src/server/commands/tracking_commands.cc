@@ -1,6 +1,6 @@
 // This file implements the subcommands of CLIENT for client-side caching.
 #include "server/commands/session_commands.h"
-#include "server/executor/client_tracker.h"
+#include "server/connection/client_tracker.h"
 
 namespace keelkv::server {
 namespace {
@@ -16,7 +16,7 @@ TrackingOptions parse_options(Session& session, Arguments arguments) {
       if (options.redirect_id != 0)
         throw_error("ERR A client can only redirect to a single other client");
       options.redirect_id = reader.read_integer();
-      if (session.get_port().find_session(options.redirect_id) == nullptr)
+      if (session.get_port().find_connection(options.redirect_id) == nullptr)
         throw_error("ERR The client ID you want redirect to does not exist");
     } else if (reader.accept_keyword("prefix", 1)) {
       options.prefixes.emplace(reader.read_next());
@@ -69,7 +69,7 @@ void check_prefixes(const TrackingOptions& options) {
     throw_error("ERR the prefixes of {} bytes exceed {} bytes", size_bytes, kMaxPrefixBytes);
 }
 
-void execute_tracking(Session& session, Arguments arguments, ReplyWriter& reply) {
+void execute_tracking(ClientConnection& session, Arguments arguments, ReplyWriter& reply) {
   TrackingOptions options = parse_options(session, arguments);
   if (is_keyword(arguments[2], "off")) {
     session.set_tracker(nullptr);
@@ -90,7 +90,7 @@ void execute_tracking(Session& session, Arguments arguments, ReplyWriter& reply)
   reply.write_ok();
 }
 
-void execute_caching(Session& session, Arguments arguments, ReplyWriter& reply) {
+void execute_caching(ClientConnection& session, Arguments arguments, ReplyWriter& reply) {
   ClientTracker* const tracker = session.find_tracker();
   if (tracker == nullptr) {
     throw_error(
@@ -107,13 +107,13 @@ void execute_caching(Session& session, Arguments arguments, ReplyWriter& reply) 
   reply.write_ok();
 }
 
-void execute_getredir(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_getredir(ClientConnection& session, Arguments /*arguments*/, ReplyWriter& reply) {
   const ClientTracker* const tracker = session.find_tracker();
   reply.write_integer(
       tracker == nullptr ? -1 : static_cast<std::int64_t>(tracker->get_options().redirect_id));
 }
 
-void execute_trackinginfo(Session& session, Arguments arguments, ReplyWriter& reply) {
+void execute_trackinginfo(ClientConnection& session, Arguments arguments, ReplyWriter& reply) {
   const ClientTracker* const tracker = session.find_tracker();
   const bool is_on = tracker != nullptr;
   const TrackingOptions options = is_on ? tracker->get_options() : TrackingOptions();

@@ -1,6 +1,6 @@
 #include "server/connection/connection_exchange.h"
 
-#include "server/connection/connection.h"
+#include "server/connection/client_socket.h"
 
 namespace keelkv::server {
 
@@ -18,7 +18,7 @@ class ConnectionExchange::LentSocket final : public io::StreamHandler {
   void write_output(std::string_view bytes) {
     input_bytes_since_output_ = 0;
     stream_.write(bytes);
-    if (stream_.get_queued_bytes() > Connection::kMaxLentOutputBytes) request_reclaim();
+    if (stream_.get_queued_bytes() > ClientSocket::kMaxLentOutputBytes) request_reclaim();
   }
 
   void return_socket() {
@@ -154,7 +154,7 @@ void ConnectionExchange::handle_owner_event(std::size_t owner_index, Event& even
 void ConnectionExchange::handle_io_worker_event(Event& event, std::string_view bytes) {
   const auto entry = lent_connections_.find(event.connection_id);
   if (entry == lent_connections_.end()) return;
-  Connection& connection = *entry->second;
+  ClientSocket& connection = *entry->second;
   if (event.type == EventType::kInput) {
     connection.handle_forwarded_input(bytes);
   } else if (event.type == EventType::kRequestReclaim) {

@@ -11,7 +11,7 @@
 
 namespace keelkv::server {
 
-class Connection;
+class ClientSocket;
 
 // Represents one worker's part in lending sockets: it owns some connections whose sockets other
 // workers serve, and serves some sockets of other workers. All events for one peer are posted as
@@ -48,7 +48,7 @@ class ConnectionExchange {
   std::size_t get_lent_count() const { return lent_connections_.size(); }
 
  private:
-  friend class Connection;
+  friend class ClientSocket;
   class LentSocket;
 
   struct Event {
@@ -78,7 +78,7 @@ class ConnectionExchange {
   const std::vector<ConnectionExchange*>& peers_;
   io::IterationHook post_hook_;
   std::vector<Batch> outgoing_;  // The vector is indexed by worker.
-  absl::flat_hash_map<std::uint64_t, Connection*> lent_connections_;
+  absl::flat_hash_map<std::uint64_t, ClientSocket*> lent_connections_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<LentSocket>> lent_sockets_;
   std::uint32_t activity_period_ = 1;
   std::size_t active_connection_count_ = 0;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "commands/command_spec.h"
+#include "server/executor/failure.h"
 #include "shard/shard.h"
 
 namespace keelkv::server {
@@ -35,8 +36,8 @@ class AccessPolicy {
   // that connected while it was the primary.
   bool may_run_on_replica(const commands::CommandSpec& spec, commands::Arguments arguments) const;
 
-  // Returns the error for a request that the shard has not admitted.
-  std::string describe_refusal(std::optional<Slot> slot);
+  // Returns the failure of a command without keys that the shard has not admitted.
+  Failure make_keyless_refusal();
 
  private:
   bool may_replica_answer_keyless(std::uint32_t flags) const;

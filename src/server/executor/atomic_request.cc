@@ -32,13 +32,17 @@ struct RequestRun {
     environment.execute_nested_command(*request.spec, request.arguments, &transaction);
   }
 
+  [[noreturn]] void refuse_request(Outcome outcome, std::string_view error) const {
+    environment.set_failure(make_write_refusal(request, outcome, error));
+    throw_error("{}", request.is_block() ? describe_discarded_block(error) : std::string(error));
+  }
+
   // A block must fail as a whole, and a token must not store the refusal of its command.
   void refuse_writes() const {
     if (request.token == nullptr &&
         (!request.is_block() || (request.queue->flags & commands::kWrite) == 0))
       return;
-    throw_error("{}", request.is_block() ? describe_discarded_block(commands::kMigratingError)
-                                         : std::string(commands::kMigratingError));
+    refuse_request(Outcome::kMigrating, commands::kMigratingError);
   }
 
   void run_command_with_token() const {
@@ -52,10 +56,11 @@ struct RequestRun {
     if (watched_key && !environment.check_watched_key(transaction, *watched_key)) {
       throw_error("CHANGED the key of IFWATCHED is not watched, or has changed since WATCH");
     }
-    if (is_refused_for_memory(request.spec->flags)) throw_error("{}", kOutOfMemoryError);
+    if (is_refused_for_memory(request.spec->flags))
+      refuse_request(Outcome::kOutOfSpace, kOutOfMemoryError);
     if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level()) ||
         is_stored_read_refused(request.spec->flags)) {
-      throw_error("{}", commands::kLogSpaceError);
+      refuse_request(Outcome::kOutOfSpace, commands::kLogSpaceError);
     }
     run_and_store_reply(token);
   }
@@ -138,14 +143,14 @@ struct RequestRun {
     std::uint32_t flags = 0;
     for (const QueuedCommand& command : request.block) flags |= command.spec->flags;
     if (is_refused_for_memory(flags)) {
-      throw_error("{}", describe_discarded_block(kOutOfMemoryError));
+      refuse_request(Outcome::kOutOfSpace, kOutOfMemoryError);
     }
     const auto is_refused = [level =
                                  environment.get_log_space_level()](const QueuedCommand& command) {
       return commands::is_refused_for_space(*command.spec, level);
     };
     if (std::ranges::any_of(request.block, is_refused) || is_stored_read_refused(flags)) {
-      throw_error("{}", describe_discarded_block(commands::kLogSpaceError));
+      refuse_request(Outcome::kOutOfSpace, commands::kLogSpaceError);
     }
     return true;
   }
@@ -199,6 +204,10 @@ bool AtomicRequest::is_repeatable() const {
       block, [](const QueuedCommand& command) { return is_connection_command(*command.spec); });
 }
 
+Failure make_write_refusal(const AtomicRequest& request, Outcome outcome, std::string_view error) {
+  return {.outcome = outcome, .error = std::string(error), .discards_block = request.is_block()};
+}
+
 std::string describe_request(const AtomicRequest& request) {
   if (!request.is_block()) return describe_command(*request.spec, request.arguments);
   constexpr std::size_t kMaxNamedCount = 3;
@@ -233,10 +242,6 @@ void run_atomic_request(const AtomicRequest& request, store::Transaction& transa
   } catch (const commands::CommandError& error) {
     reply.write_error(error.what());
   }
-}
-
-std::string describe_discarded_block(std::string_view cause) {
-  return fmt::format("EXECABORT Transaction discarded because of: {}", cause);
 }
 
 }  // namespace keelkv::server

@@ -2,10 +2,12 @@
 // code needs no client, so it can run on any thread.
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "commands/environment.h"
 #include "server/executor/command_queue.h"
+#include "server/executor/failure.h"
 #include "server/executor/idempotency_token.h"
 
 namespace keelkv::server {
@@ -60,6 +62,23 @@ class RequestEnvironment : public commands::Environment {
                                                   std::int64_t lifetime_ms) {
     return transaction.get_lifetime_start(lifetime_ms) + lifetime_ms;
   }
+
+  // The failure of the current request is null while its outcome is kExecuted.
+  void set_failure(Failure failure) { failure_ = std::make_unique<Failure>(std::move(failure)); }
+  std::unique_ptr<Failure> take_failure() { return std::move(failure_); }
+  void record_refusal(Outcome outcome, std::string_view error) final {
+    set_failure({outcome, std::string(error)});
+  }
+  // A script can catch a refusal, and a block has it as one element. Call this once the request has
+  // written its reply, from `reply_begin` on.
+  void forget_handled_failure(const resp::ReplyWriter& reply, std::size_t reply_begin) {
+    if (failure_ && !reply.has_error_at(reply_begin)) [[unlikely]] {
+      failure_.reset();
+    }
+  }
+
+ private:
+  std::unique_ptr<Failure> failure_;
 };
 
 // Returns the error of EXEC if the user has lost a permission since the commands were queued.
@@ -71,10 +90,10 @@ std::optional<std::string> check_block_permissions(commands::Environment& enviro
 void run_atomic_request(const AtomicRequest& request, store::Transaction& transaction,
                         resp::ReplyWriter& reply, RequestEnvironment& environment);
 
+// Returns the failure of a request that has written nothing because of `error`.
+Failure make_write_refusal(const AtomicRequest& request, Outcome outcome, std::string_view error);
+
 // Names the commands, scripts and first keys of `request` for the log. It includes no value.
 std::string describe_request(const AtomicRequest& request);
-
-// Returns the error of an EXEC that executed nothing.
-std::string describe_discarded_block(std::string_view cause);
 
 }  // namespace keelkv::server

@@ -1,6 +1,6 @@
 #include "server/executor/blocked_command.h"
 
-#include "server/executor/request_runner.h"
+#include "server/session.h"
 
 namespace keelkv::server {
 namespace {
@@ -17,10 +17,10 @@ BlockingRegistry::Kind get_blocking_kind(const commands::CommandSpec& spec) {
 
 }  // namespace
 
-BlockedCommand::BlockedCommand(RequestRunner& client, const commands::CommandSpec& spec,
+BlockedCommand::BlockedCommand(Session& session, const commands::CommandSpec& spec,
                                commands::Arguments arguments, std::optional<Slot> slot,
                                const commands::BlockingRequest& request)
-    : client_(client),
+    : session_(session),
       spec_(spec),
       arguments_(request.replacement_arguments.empty()
                      ? OwnedArguments(arguments)
@@ -28,7 +28,7 @@ BlockedCommand::BlockedCommand(RequestRunner& client, const commands::CommandSpe
       keys_(request.keys),
       slot_(slot),
       has_replaced_arguments_(!request.replacement_arguments.empty()) {
-  PortExecutor& port = client.get_port_executor();
+  PortExecutor& port = session.get_port_executor();
   const bool has_timeout = request.timeout_ms > 0 && request.timeout_ms < kMaxTimeoutMilliseconds;
   position_ = port.get_blocked_commands().add_command(
       *this, get_blocking_kind(spec), keys_.get(),
@@ -38,7 +38,7 @@ BlockedCommand::BlockedCommand(RequestRunner& client, const commands::CommandSpe
 }
 
 BlockedCommand::~BlockedCommand() {
-  client_.get_port_executor().get_blocked_commands().remove_command(position_, keys_.get());
+  session_.get_port_executor().get_blocked_commands().remove_command(position_, keys_.get());
 }
 
 // The null reply states that the keys are empty, so it has to pass the gate like any read.
@@ -49,12 +49,12 @@ void BlockedCommand::time_out() {
 
 void BlockedCommand::schedule_retry() {
   needs_retry_ = true;
-  client_.wake();
+  session_.wake();
 }
 
 BlockedCommand::RetryResult BlockedCommand::retry(std::optional<MonotonicTime> arrival_time) {
-  if (client_.is_leaving()) return RetryResult::kNotAttempted;
-  if (client_.is_blocked()) return client_.retry_blocked_command(arrival_time);
+  if (session_.is_closing()) return RetryResult::kNotAttempted;
+  if (session_.is_blocked()) return session_.get_executor().retry_blocked_command(arrival_time);
   needs_retry_ = true;
   return RetryResult::kNotAttempted;
 }

@@ -10,7 +10,7 @@
 
 namespace keelkv::server {
 
-class RequestRunner;
+class Session;
 
 // Represents a command such as BLPOP that waits for a key. It is in its port's BlockingRegistry for
 // as long as it exists.
@@ -18,9 +18,8 @@ class BlockedCommand {
  public:
   enum class RetryResult : std::uint8_t { kFinished, kStillBlocked, kNotAttempted };
 
-  BlockedCommand(RequestRunner& client, const commands::CommandSpec& spec,
-                 commands::Arguments arguments, std::optional<Slot> slot,
-                 const commands::BlockingRequest& request);
+  BlockedCommand(Session& session, const commands::CommandSpec& spec, commands::Arguments arguments,
+                 std::optional<Slot> slot, const commands::BlockingRequest& request);
   BlockedCommand(const BlockedCommand&) = delete;
   BlockedCommand& operator=(const BlockedCommand&) = delete;
   ~BlockedCommand();
@@ -35,7 +34,7 @@ class BlockedCommand {
   // A retry is incomplete if it has to wait, or continues on another thread.
   void record_retry(bool is_complete);
   void schedule_retry();
-  // Returns whether retry() must be called at the client's next wakeup.
+  // Returns whether retry() must be called at the session's next wakeup.
   bool needs_retry() const { return needs_retry_; }
   // Returns whether the last retry was deferred, so that only a wakeup can let it proceed.
   bool is_deferred() const { return is_deferred_; }
@@ -45,7 +44,7 @@ class BlockedCommand {
   bool has_timed_out() const { return has_timed_out_; }
 
  private:
-  RequestRunner& client_;
+  Session& session_;
   const commands::CommandSpec& spec_;
   const OwnedArguments arguments_;
   const OwnedArguments keys_;

@@ -1,6 +1,6 @@
 #include "server/executor/detached_environment.h"
 
-#include "server/executor/request_runner.h"
+#include "server/session.h"
 
 namespace keelkv::server {
 
@@ -17,7 +17,7 @@ constexpr Duration kMinWorkUnitDuration = 5ns;
 
 }  // namespace
 
-DetachedEnvironment::DetachedEnvironment(RequestRunner& client, OffloadThread& thread,
+DetachedEnvironment::DetachedEnvironment(ClientEnvironment& client, OffloadThread& thread,
                                          RequestResources& resources)
     : RequestEnvironment(settings_),
       settings_(client.get_settings()),
@@ -27,12 +27,12 @@ DetachedEnvironment::DetachedEnvironment(RequestRunner& client, OffloadThread& t
       slots_(port_.find_shard()->get_slot_ownership()),
       is_blocking_retry_(client.is_blocking_retry()),
       must_refuse_keys_(client.must_refuse_keys()),
-      may_have_unverified_slots_(client.get_router().may_have_unverified_slots()),
+      may_have_unverified_slots_(client.may_have_unverified_slots()),
       records_script_reads_(client.find_script_reads() != nullptr),
       is_memory_limit_reached_(client.is_memory_limit_reached()),
       log_space_level_(client.get_log_space_level()),
       client_(&client),
-      user_(*client.get_user()),
+      user_(*client.get_session().get_user()),
       reply_(reply_buffer_, client.get_reply().get_protocol()) {
   set_remaining_work(kWorkPerLimitCheck);
 }
@@ -44,7 +44,7 @@ void DetachedEnvironment::detach_client() {
 
 std::vector<Message> DetachedEnvironment::take_messages() {
   if (client_ != nullptr) {
-    run_on_client([this](RequestRunner& client) {
+    run_on_client([this](ClientEnvironment& client) {
       if (ScriptReads* reads = client.find_script_reads())
         reads->add_reads(std::exchange(script_reads_, {}));
     });
@@ -57,7 +57,7 @@ void DetachedEnvironment::run_request(const AtomicRequest& request,
   check_limits();
   has_time_limit_ = request.has_time_limit();
   if (request.is_single_command()) {
-    notify_client([](RequestRunner& client) { client.begin_command_messages(); });
+    notify_client([](ClientEnvironment& client) { client.begin_command_messages(); });
     run_handler(*request.spec, request.arguments, transaction);
   } else {
     run_atomic_request(request, transaction, reply_, *this);
@@ -74,11 +74,11 @@ void DetachedEnvironment::run_handler(const CommandSpec& spec, Arguments argumen
 void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Arguments arguments,
                                                  store::Transaction* transaction) {
   if (spec.handler == nullptr) {
-    call_client([&](RequestRunner& client) {
+    call_client([&](ClientEnvironment& client) {
       client.execute_nested_command(spec, arguments, nullptr);
       reply_.set_protocol(client.get_reply().get_protocol());
-      if (spec.has_flag(commands::kNoAuth) && client.get_user() != nullptr) {
-        user_.emplace(*client.get_user());
+      if (spec.has_flag(commands::kNoAuth) && client.get_session().get_user() != nullptr) {
+        user_.emplace(*client.get_session().get_user());
         has_authenticated_ = true;
       }
     });
@@ -86,13 +86,13 @@ void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Argume
   }
   if (const auto error = has_authenticated_ ? check_permissions(spec, arguments) : std::nullopt)
     return reply_.write_error(*error);
-  notify_client([](RequestRunner& client) { client.begin_command_messages(); });
+  notify_client([](ClientEnvironment& client) { client.begin_command_messages(); });
   const std::size_t reply_begin = reply_.get_position();
   is_in_nested_command_ = true;
   run_handler(spec, arguments, *transaction);
   const std::string_view reply = reply_.get_bytes_since(reply_begin);
-  notify_client([&spec,
-                 error = std::string(reply.starts_with('-') ? reply : "")](RequestRunner& client) {
+  notify_client([&spec, error = std::string(reply.starts_with('-') ? reply : "")](
+                    ClientEnvironment& client) {
     client.get_port_executor().get_statistics().record_call(spec.index, error, Duration::zero());
   });
 }
@@ -144,7 +144,7 @@ commands::ScriptEngine& DetachedEnvironment::get_script_engine() {
 
 bool DetachedEnvironment::request_blocking(commands::BlockingRequest request) {
   if (is_in_nested_command_) return false;
-  call_client([&](RequestRunner& client) { client.request_blocking(std::move(request)); });
+  call_client([&](ClientEnvironment& client) { client.request_blocking(std::move(request)); });
   return true;
 }
 
@@ -152,7 +152,8 @@ std::optional<std::string> DetachedEnvironment::check_permissions(const CommandS
                                                                   Arguments arguments) {
   std::optional<std::string> error;
   if (user_->check_request(spec, arguments)) {
-    call_client([&](RequestRunner& client) { error = client.check_permissions(spec, arguments); });
+    call_client(
+        [&](ClientEnvironment& client) { error = client.check_permissions(spec, arguments); });
   }
   return error;
 }
@@ -168,48 +169,48 @@ std::optional<std::string> DetachedEnvironment::check_script_command(const Comma
   if (!user_->check_request(spec, arguments) && !covers_keyspace(spec) &&
       (spec.has_keys() || slots_.is_admitted(std::nullopt, spec.may_write())) &&
       std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
-    notify_client([&spec](RequestRunner& client) {
+    notify_client([&spec](ClientEnvironment& client) {
       client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());
     });
     if (records_script_reads_) script_reads_.add_command(spec, arguments);
   } else {
     call_client(
-        [&](RequestRunner& client) { error = client.check_script_command(spec, arguments); });
+        [&](ClientEnvironment& client) { error = client.check_script_command(spec, arguments); });
   }
   return error;
 }
 
 void DetachedEnvironment::use_session(absl::FunctionRef<void(Environment&)> action) {
-  call_client([&](RequestRunner& client) { action(client); });
+  call_client([&](ClientEnvironment& client) { action(client); });
 }
 
 bool DetachedEnvironment::check_watches(store::Transaction& transaction) {
   bool are_valid = false;
-  call_client([&](RequestRunner& client) { are_valid = client.check_watches(transaction); });
+  call_client([&](ClientEnvironment& client) { are_valid = client.check_watches(transaction); });
   return are_valid;
 }
 
 bool DetachedEnvironment::check_watched_key(store::Transaction& transaction, std::string_view key) {
   bool is_valid = false;
   call_client(
-      [&](RequestRunner& client) { is_valid = client.check_watched_key(transaction, key); });
+      [&](ClientEnvironment& client) { is_valid = client.check_watched_key(transaction, key); });
   return is_valid;
 }
 
 void DetachedEnvironment::publish_keyspace_event(commands::EventClass event_class,
                                                  std::string_view event, std::string_view key) {
   notify_client(
-      [event_class, event = std::string(event), key = std::string(key)](RequestRunner& client) {
+      [event_class, event = std::string(event), key = std::string(key)](ClientEnvironment& client) {
         client.publish_keyspace_event(event_class, event, key);
       });
 }
 
 void DetachedEnvironment::discard_command_messages() {
-  notify_client([](RequestRunner& client) { client.discard_command_messages(); });
+  notify_client([](ClientEnvironment& client) { client.discard_command_messages(); });
 }
 
 void DetachedEnvironment::record_token_replay() {
-  notify_client([](RequestRunner& client) { client.record_token_replay(); });
+  notify_client([](ClientEnvironment& client) { client.record_token_replay(); });
 }
 
 UnixMilliseconds DetachedEnvironment::compute_token_deadline(store::Transaction& transaction,
@@ -219,29 +220,29 @@ UnixMilliseconds DetachedEnvironment::compute_token_deadline(store::Transaction&
 }
 
 void DetachedEnvironment::on_key_changed(std::string_view name) {
-  notify_client([this, name = std::string(name)](RequestRunner&) {
+  notify_client([this, name = std::string(name)](ClientEnvironment&) {
     port_.get_key_observer().on_key_changed(name);
   });
 }
 
 void DetachedEnvironment::on_all_keys_changed() {
-  notify_client([this](RequestRunner&) { port_.get_key_observer().on_all_keys_changed(); });
+  notify_client([this](ClientEnvironment&) { port_.get_key_observer().on_all_keys_changed(); });
 }
 
 void DetachedEnvironment::on_key_created(std::string_view name) {
-  notify_client([this, name = std::string(name)](RequestRunner&) {
+  notify_client([this, name = std::string(name)](ClientEnvironment&) {
     port_.get_key_observer().on_key_created(name);
   });
 }
 
 void DetachedEnvironment::on_key_expired(std::string_view name) {
-  notify_client([this, name = std::string(name)](RequestRunner&) {
+  notify_client([this, name = std::string(name)](ClientEnvironment&) {
     port_.get_key_observer().on_key_expired(name);
   });
 }
 
 void DetachedEnvironment::on_hash_fields_expired(std::string_view name, bool is_key_deleted) {
-  notify_client([this, name = std::string(name), is_key_deleted](RequestRunner&) {
+  notify_client([this, name = std::string(name), is_key_deleted](ClientEnvironment&) {
     port_.get_key_observer().on_hash_fields_expired(name, is_key_deleted);
   });
 }
@@ -251,11 +252,11 @@ void DetachedEnvironment::notify_client(Notification notification) {
   if (is_in_client_call_) return notification(*client_);
   notifications_.push_back(std::move(notification));
   if (notifications_.size() >= kMaxPendingNotificationCount) {
-    try_call_client([](RequestRunner&) {});
+    try_call_client([](ClientEnvironment&) {});
   }
 }
 
-bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(RequestRunner&)> action) {
+bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientEnvironment&)> action) {
   const WorkMonitor::Scope unmonitored_scope(nullptr);
   bool has_client = false;
   thread_.run_exclusively([&] {
@@ -265,14 +266,14 @@ bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(RequestRunner&)
   return has_client;
 }
 
-void DetachedEnvironment::call_client(absl::FunctionRef<void(RequestRunner&)> action) {
+void DetachedEnvironment::call_client(absl::FunctionRef<void(ClientEnvironment&)> action) {
   if (!try_call_client(action)) throw RequestStopped();
   check_limits();
 }
 
 // Other clients use the port's outbox between these calls, and the client's earlier replies leave.
 // So the request's messages and reply bytes are there only during a call.
-void DetachedEnvironment::run_on_client(absl::FunctionRef<void(RequestRunner&)> action) {
+void DetachedEnvironment::run_on_client(absl::FunctionRef<void(ClientEnvironment&)> action) {
   resp::ReplyWriter& client_reply = client_->get_reply();
   const std::size_t reply_begin = client_reply.get_position();
   port_.get_outbox().set_messages(std::move(messages_));

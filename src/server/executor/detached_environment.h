@@ -18,7 +18,7 @@
 
 namespace keelkv::server {
 
-class RequestRunner;
+class ClientEnvironment;
 class PortExecutor;
 
 // Ends a request that has exceeded a limit or was cancelled.
@@ -28,20 +28,21 @@ struct RequestStopped : commands::RequestInterruption {
   std::string cause;  // It is empty after a cancellation.
 };
 
-// Stands in for a RequestRunner while its request runs on another thread. It answers frequent
+// Stands in for a ClientEnvironment while its request runs on another thread. It answers frequent
 // questions from copies, passes notifications to the client in batches, and calls the worker for
 // everything else.
 class DetachedEnvironment final : public RequestEnvironment, public store::KeyObserver {
  public:
   // --- On the worker ---
 
-  DetachedEnvironment(RequestRunner& client, OffloadThread& thread, RequestResources& resources);
+  DetachedEnvironment(ClientEnvironment& client, OffloadThread& thread,
+                      RequestResources& resources);
 
   // Stops the request at its next check.
   void cancel() { is_cancelled_ = true; }
   // Call this before the client is destroyed. It cancels the request.
   void detach_client();
-  RequestRunner* find_client() const { return client_; }
+  ClientEnvironment* find_client() const { return client_; }
   // Delivers the pending notifications, and returns the messages that the request has published.
   std::vector<Message> take_messages();
   // The request's thread may call this too. The result lacks pending keyspace events.
@@ -88,7 +89,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                                           std::int64_t lifetime_ms) override;
 
  private:
-  using Notification = std::move_only_function<void(RequestRunner&)>;
+  using Notification = std::move_only_function<void(ClientEnvironment&)>;
 
   void handle_work_limit(std::size_t unit_count) override;
 
@@ -105,9 +106,9 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   void check_limits(Duration expected_duration = {});
   void notify_client(Notification notification);
   // Runs `action` while the worker does nothing else. Returns false if the client no longer exists.
-  bool try_call_client(absl::FunctionRef<void(RequestRunner&)> action);
-  void call_client(absl::FunctionRef<void(RequestRunner&)> action);
-  void run_on_client(absl::FunctionRef<void(RequestRunner&)> action);
+  bool try_call_client(absl::FunctionRef<void(ClientEnvironment&)> action);
+  void call_client(absl::FunctionRef<void(ClientEnvironment&)> action);
+  void run_on_client(absl::FunctionRef<void(ClientEnvironment&)> action);
 
   const commands::CommandSettings settings_;
   PortExecutor& port_;
@@ -124,7 +125,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::atomic<bool> is_cancelled_ = false;
 
   // The other thread uses these only while the worker waits for it.
-  RequestRunner* client_;
+  ClientEnvironment* client_;
   std::vector<Message> messages_;
 
   // The worker uses these only while the other thread waits for it.

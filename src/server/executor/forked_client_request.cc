@@ -5,8 +5,8 @@
 #include "base/check.h"
 #include "base/injection.h"
 #include "commands/interruption.h"
-#include "server/executor/client_executor.h"
 #include "server/executor/migration_commands.h"
+#include "server/session.h"
 #include "store/record_limit.h"
 
 namespace keelkv::server {
@@ -94,22 +94,21 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
   return shard::ForkKeys{{shared.begin(), shared.end()}, {locked.begin(), locked.end()}};
 }
 
-ForkedClientRequest::ForkedClientRequest(RequestRunner& client, const shard::Request& shard_request,
+ForkedClientRequest::ForkedClientRequest(Session& session, const shard::Operation& operation,
                                          const AtomicRequest& request)
     : UncheckedEnvironment(settings_),
-      resources_(client.get_port_executor(), request),
-      port_(client.get_port_executor()),
-      client_id_(client.get_id()),
-      is_forwarded_(client.find_forwarded_client() != nullptr),
-      stream_lifetime_(is_forwarded_ ? client.find_forwarded_client()->get_stream().get_lifetime()
-                                     : std::weak_ptr<const void>()),
-      shard_request_{.access = shard_request.access, .slot = shard_request.slot},
+      resources_(session.get_port_executor(), request),
+      port_(session.get_port_executor()),
+      session_id_(session.get_id()),
+      needs_write_permit_(session.find_write_permit() != nullptr),
+      write_permit_(session.find_write_permit()),
+      operation_{.access = operation.access, .slot = operation.slot},
       limits_(port_.get_write_limiter().sample_limits(port_)),
       request_(request),
-      settings_(client.get_settings()),
-      command_table_(client.get_command_table()),
+      settings_(port_.get_settings().commands),
+      command_table_(session.get_command_table()),
       start_time_(port_.read_clock()),
-      reply_(reply_buffer_, client.get_reply().get_protocol()) {
+      reply_(reply_buffer_, session.get_reply().get_protocol()) {
   set_remaining_work(kWorkPerInterruptionCheck);
 }
 
@@ -121,7 +120,10 @@ void ForkedClientRequest::execute(store::Transaction& transaction) {
   } catch (const commands::RequestInterruption&) {
     return;
   }
-  if (limits_.undo_if_exceeded(request, transaction, reply_, 0)) {
+  if (std::optional<Failure> failure = limits_.find_failure(request, transaction, reply_buffer_)) {
+    transaction.roll_back();
+    reply_buffer_ = failure->encode_reply();
+    set_failure(*std::move(failure));
     events_.clear();
     nested_calls_.clear();
   }
@@ -156,9 +158,9 @@ void ForkedClientRequest::publish_keyspace_event(commands::EventClass /*event_cl
 // A client that has closed its connection looks like one that has only finished sending, and may
 // still expect replies. So it gets some time, and then an error.
 bool ForkedClientRequest::is_abandoned() {
-  const RequestRunner* const client = port_.find_client(client_id_);
-  is_abandoned_ = client == nullptr || (client->is_leaving() &&
-                                        port_.read_clock() - start_time_ >= kClosedClientTimeout);
+  const Session* const session = port_.find_session(session_id_);
+  is_abandoned_ = session == nullptr || (session->is_closing() &&
+                                         port_.read_clock() - start_time_ >= kClosedClientTimeout);
   return is_abandoned_ || resources_.check_timeout();
 }
 
@@ -166,23 +168,22 @@ void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
   const TokenRequest* const token = request_.get().token;
   if (token == nullptr) return;
   const std::string name = make_token_key(token->name).name;
-  store::Key key = transaction.open_token(*shard_request_.slot, name);
+  store::Key key = transaction.open_token(*operation_.slot, name);
   if (!key.exists() || key.get_deadline() != store::kNoDeadline) return;
   transaction.set_deadline(key, transaction.get_now_ms() + (1000 * token->lifetime_seconds));
 }
 
-// A gateway resends a request that is not in the log before its next fence. A client that has
-// only closed its connection cancels nothing.
+// A client that has only closed its connection cancels nothing.
 bool ForkedClientRequest::is_cancelled() const {
-  return is_forwarded_ && stream_lifetime_.expired() &&
+  return needs_write_permit_ && write_permit_.expired() &&
          !reach_injection_point("bug_commit_fork_after_fence");
 }
 
 void ForkedClientRequest::write_receipt(std::string& output) {
-  const RequestRunner* const client = port_.find_client(client_id_);
-  if (is_forwarded_ && client != nullptr) {
-    client->find_forwarded_client()->write_receipt(reply_buffer_, output);
-  }
+  const Session* const session = port_.find_session(session_id_);
+  if (session == nullptr) return;
+  if (shard::ReceiptSource* source = session->get_output().get_gate().find_receipt_source())
+    source->write_receipt(reply_buffer_, output);
 }
 
 void ForkedClientRequest::report_execution() {
@@ -197,29 +198,31 @@ void ForkedClientRequest::report_execution() {
 
 void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) {
   using enum shard::ForkOutcome;
-  RequestRunner* const client = port_.find_client(client_id_);
-  std::string error(resources_.get_error());
+  Session* const session = port_.find_session(session_id_);
+  std::optional<Failure> failure = resources_.find_failure();
   if (outcome == kElementTooLarge) {
-    error = fmt::format(
+    failure = make_rejection(fmt::format(
         "ERR an element of the result exceeds the limit of {} bytes; nothing was changed",
-        store::kMaxEffectsBytes);
+        store::kMaxEffectsBytes));
   } else if (is_abandoned_) {
-    error = "ERR the read was cancelled, because the client has closed its connection";
+    failure =
+        make_rejection("ERR the read was cancelled, because the client has closed its connection");
   }
-  const bool has_succeeded = outcome == kExecuted && error.empty();
+  const bool has_succeeded = outcome == kExecuted && !failure;
   has_succeeded ? resources_.mark_committed() : resources_.interrupt_request();
   resources_.finish_request(has_succeeded ? reply_buffer_.capacity() : 0);
   if (outcome == kInterrupted && !is_abandoned_ && !resources_.has_timed_out()) {
-    if (client != nullptr) client->repeat_slow_request();
+    if (session != nullptr) session->get_executor().repeat_slow_request();
     return;
   }
   // After an interruption, the other thread may still be writing to `reply_buffer_`.
-  std::string error_reply;
-  has_succeeded ? report_execution() : resp::ReplyWriter(error_reply).write_error(error);
-  if (client != nullptr) {
-    client->finish_slow_request({shard_request_, request_.get(),
-                                 has_succeeded ? reply_buffer_ : error_reply,
-                                 port_.read_clock() - start_time_, dependency});
+  std::string error_reply = has_succeeded ? "" : failure.value_or(Failure()).encode_reply();
+  if (has_succeeded) report_execution();
+  if (session != nullptr) {
+    session->get_executor().finish_slow_request(
+        {operation_, request_.get(), has_succeeded ? reply_buffer_ : error_reply,
+         has_succeeded ? take_failure() : std::make_unique<Failure>(failure.value_or(Failure())),
+         port_.read_clock() - start_time_, dependency});
   } else if (!port_.get_outbox().is_empty()) {
     port_.publish_messages(dependency);
   }

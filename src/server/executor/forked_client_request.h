@@ -12,7 +12,7 @@
 
 namespace keelkv::server {
 
-class RequestRunner;
+class Session;
 class PortExecutor;
 
 // Returns the keys for a fork of `request`, or nothing if it needs the shard's own database.
@@ -23,7 +23,7 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request);
 class ForkedClientRequest final : public shard::ForkedRequest,
                                   private commands::UncheckedEnvironment<RequestEnvironment> {
  public:
-  ForkedClientRequest(RequestRunner& client, const shard::Request& shard_request,
+  ForkedClientRequest(Session& session, const shard::Operation& operation,
                       const AtomicRequest& request);
 
  private:
@@ -76,10 +76,10 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   RequestResources resources_;  // This covers the other members, so it is destroyed last.
   // Only the worker uses the port.
   PortExecutor& port_;
-  const std::uint64_t client_id_;
-  const bool is_forwarded_;
-  const std::weak_ptr<const void> stream_lifetime_;
-  const shard::Request shard_request_;
+  const std::uint64_t session_id_;
+  const bool needs_write_permit_;
+  const std::weak_ptr<const void> write_permit_;  // See Session::find_write_permit().
+  const shard::Operation operation_;
   const WriteLimits limits_;
   const OwnedRequest request_;
   const commands::CommandSettings settings_;

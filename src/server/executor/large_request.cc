@@ -3,7 +3,10 @@
 #include <charconv>
 
 #include "commands/command_error.h"
-#include "server/executor/client_executor.h"
+#include "commands/command_table.h"
+#include "server/executor/idempotency_token.h"
+#include "server/executor/session_row.h"
+#include "server/executor/shard_channel.h"
 
 namespace keelkv::server {
 

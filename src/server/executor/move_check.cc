@@ -2,6 +2,7 @@
 
 #include "commands/command_error.h"
 #include "server/executor/idempotency_token.h"
+#include "server/executor/port_executor.h"
 #include "server/executor/session_row.h"
 
 namespace keelkv::server {
@@ -56,6 +57,58 @@ ShardScope find_shard_scope(const commands::CommandTable& table, const CommandSp
   add_command(*command, arguments, scope);
   scope.continues_scan = scope.keyspace_command == "scan" && arguments[1] != "0";
   return scope;
+}
+
+std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port) {
+  if (port.get_role() == shard::Role::kLoading) return std::nullopt;
+  return port.find_shard()->get_slot_ownership().get_state().finished.attempt.move_id;
+}
+
+std::pair<std::size_t, ShardId> get_listed_shard_count_and_last_id(const PortExecutor& port) {
+  std::pair<std::size_t, ShardId> result;
+  for (const control::ShardRoute& route : port.get_topology().shards) {
+    if (!route.slots.empty()) result = {result.first + 1, route.id};
+  }
+  return result;
+}
+
+const MoveCheck& MoveChecker::record_check(const MoveCheck& check) {
+  if (std::exchange(has_check_, true)) return check_;
+  check_ = check;
+  awaits_only_moves_ = check_.last_move_id == find_last_move_id(port_);
+  return check_;
+}
+
+// A move that has frozen its slots has waited for the clients that know both of its shards. Code
+// reaches each known shard in any order.
+bool MoveChecker::has_missed_move(const ShardScope& scope) {
+  checks_scripts_ |= scope.has_keyless_script;
+  const std::optional<shard::MoveId> move_id = find_last_move_id(port_);
+  if (!move_id || !check_.last_move_id) return false;
+  const bool has_moved = *move_id > *std::exchange(check_.last_move_id, move_id);
+  const bool was_awaited = awaits_only_moves_;
+  awaits_only_moves_ &=
+      port_.get_role() != shard::Role::kPrimary ||
+      !port_.find_shard()->get_slot_ownership().is_admitted({}, /*is_write=*/false);
+  if (!has_moved) return false;
+  const bool has_new_shard =
+      get_listed_shard_count_and_last_id(port_).second > check_.last_listed_shard_id;
+  if (scope.keyspace_command.empty()) return scope.changes_code && has_new_shard;
+  return !scope.continues_scan && (has_new_shard || !was_awaited);
+}
+
+bool MoveChecker::admit_keyspace_call() {
+  if (!checks_scripts_ || !check_.known_move_id) return true;
+  const shard::MoveId move_id =
+      port_.find_shard()->get_slot_ownership().get_state().finished.attempt.move_id;
+  if (move_id <= std::max(*check_.known_move_id, reported_move_id_)) return true;
+  missed_move_id_ = move_id;
+  return false;
+}
+
+bool MoveChecker::take_missed_move_of_script() {
+  if (missed_move_id_) reported_move_id_ = *missed_move_id_;
+  return std::exchange(missed_move_id_, {}).has_value();
 }
 
 }  // namespace keelkv::server

@@ -46,4 +46,42 @@ struct ShardScope {
 ShardScope find_shard_scope(const commands::CommandTable& table, const commands::CommandSpec& spec,
                             commands::Arguments arguments, const CommandQueue* queue);
 
+class PortExecutor;
+
+// Returns the last move that changed the slots of the port's shard, or nothing while it is unknown.
+std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port);
+// Shard ids only grow, so the result changes whenever CLUSTER SLOTS lists another shard.
+std::pair<std::size_t, ShardId> get_listed_shard_count_and_last_id(const PortExecutor& port);
+
+// Applies the MoveCheck of a session's current request where that executes.
+class MoveChecker {
+ public:
+  explicit MoveChecker(const PortExecutor& port) : port_(port) {}
+
+  // Only the first call for a request has an effect. Returns the request's check.
+  const MoveCheck& record_check(const MoveCheck& check);
+  // The request waits for a cause that no move takes into account.
+  void record_other_wait() { awaits_only_moves_ = false; }
+  // Checks the moves since the previous attempt, or else since the arrival. It follows
+  // record_check().
+  bool has_missed_move(const ShardScope& scope);
+  void finish_request() { has_check_ = checks_scripts_ = false; }
+
+  // Returns false if the request's script must not cover the keyspace, because of a move.
+  bool admit_keyspace_call();
+  // Returns whether admit_keyspace_call() has failed. The caller then replies with
+  // kMissedMoveError, which no later script gets for the same move.
+  bool take_missed_move_of_script();
+
+ private:
+  // These three and `check_` describe the current request.
+  bool has_check_ = false;
+  bool checks_scripts_ = false;
+  bool awaits_only_moves_ = false;  // Each attempt has found a freeze or no primary.
+  const PortExecutor& port_;
+  MoveCheck check_;
+  std::optional<shard::MoveId> missed_move_id_;
+  shard::MoveId reported_move_id_ = 0;
+};
+
 }  // namespace keelkv::server

@@ -1,7 +1,7 @@
 #include "server/executor/port_executor.h"
 
 #include "base/injection.h"
-#include "server/executor/client_executor.h"
+#include "server/session.h"
 
 namespace keelkv::server {
 namespace {
@@ -70,9 +70,14 @@ bool PortExecutor::try_use_growth_allowance(std::uint64_t byte_count) {
   return true;
 }
 
-ClientExecutor* PortExecutor::find_client(std::uint64_t id) const {
-  const auto entry = clients_.find(id);
-  return entry == clients_.end() ? nullptr : entry->second;
+Session* PortExecutor::find_session(std::uint64_t id) const {
+  const auto entry = sessions_.find(id);
+  return entry == sessions_.end() ? nullptr : entry->second;
+}
+
+ClientConnection* PortExecutor::find_connection(std::uint64_t id) const {
+  Session* const session = find_session(id);
+  return session == nullptr ? nullptr : session->find_connection();
 }
 
 void PortExecutor::pause_clients(Duration duration, bool pauses_reads) {
@@ -82,14 +87,14 @@ void PortExecutor::pause_clients(Duration duration, bool pauses_reads) {
 
 void PortExecutor::resume_clients() {
   pause_ = {};
-  for (const auto& [id, client] : clients_) {
-    if (client->is_waiting()) client->wake();
+  for (const auto& [id, session] : sessions_) {
+    if (session->is_waiting()) session->wake();
   }
 }
 
 std::size_t PortExecutor::count_paused_clients() const {
   if (!pause_.is_active()) return 0;
-  return std::ranges::count_if(clients_,
+  return std::ranges::count_if(sessions_,
                                [](const auto& entry) { return entry.second->is_waiting(); });
 }
 

@@ -30,8 +30,11 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class ClientConnection;
 class FanOutRegistry;
+class RequestScheduler;
+class Session;
+struct BufferTotals;
 struct FanOutKey;
 
 // The referenced objects outlive the port, and their values may change between requests.
@@ -41,8 +44,11 @@ struct ExecutorContext {
   const UserDirectory& users;
   const RuntimeSettings& settings;
   const std::atomic<std::int64_t>& data_bytes;  // The memory of all copies on the node.
+  RequestScheduler& scheduler;
+  BufferTotals& buffer_totals;
   std::string_view node_name;
   std::string_view site = {};
+  std::uint64_t max_output_bytes = UINT64_MAX;
   bool reads_committed_version = true;
   bool offers_early_replies = true;
   // Requests that no primary confirms wait for a clock sample; see SuspensionDetector.
@@ -118,11 +124,32 @@ class PortExecutor : private store::KeyObserver {
   RequestOffloader& get_offloader() { return offloader_; }
   commands::ScriptEngine& get_script_engine() { return script_engine_; }
 
-  // --- Clients ---
+  // --- Sessions ---
 
-  ClientExecutor* find_client(std::uint64_t id) const;
-  // These include the forwarded clients.
-  const std::map<std::uint64_t, ClientExecutor*>& get_clients() const { return clients_; }
+  Session* find_session(std::uint64_t id) const;
+  ClientConnection* find_connection(std::uint64_t id) const;
+  // These are the connections and the forwarded clients.
+  const std::map<std::uint64_t, Session*>& get_sessions() const { return sessions_; }
+  // Returns an id that no session of the node has had.
+  virtual std::uint64_t allocate_session_id() = 0;
+  // Returns the round of the lease confirmations in which a request arrives now.
+  virtual ReadRound get_read_round() const = 0;
+
+  // Returns a thread-safe function that runs a task on the worker, if the session still exists.
+  using SessionTask = std::move_only_function<void(Session&)>;
+  virtual std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) = 0;
+  // Runs `task` on another thread.
+  virtual void run_short_task(std::function<void()> task) = 0;
+  // The second destroys the connection after the running callback.
+  virtual void destroy_connection(std::uint64_t id) = 0;
+  virtual void schedule_connection_destruction(std::uint64_t id) = 0;
+  // Brings the users up to date, and later calls handle_confirmation() of the session.
+  virtual void confirm_users(std::uint64_t session_id, Duration timeout) = 0;
+  // Later calls FanOutGuard::handle_confirmation(). A port with `fan_outs` implements it.
+  virtual void confirm_fan_out(std::uint64_t /*session_id*/, const FanOutKey& /*key*/,
+                               shard::MoveId /*move_id*/) {}
+  // The session gets MOVED for `slot`.
+  virtual void record_redirection(std::uint64_t /*session_id*/, Slot /*slot*/) {}
 
   const ClientPause& get_pause() const { return pause_; }
   void pause_clients(Duration duration, bool pauses_reads);
@@ -155,13 +182,12 @@ class PortExecutor : private store::KeyObserver {
   PrimaryStreams& get_primary_streams() { return primary_streams_; }
   // Returns the link to this shard's copy on `node_name`, or null while there is none.
   virtual Link* find_link(const std::string& node_name) = 0;
-  // Returns a new client that has no socket.
-  virtual std::unique_ptr<ClientExecutor> make_forwarded_executor() = 0;
 
   // --- Pub/Sub ---
 
   SubscriptionRegistry& get_subscriptions() { return subscriptions_; }
   const SubscriptionRegistry& get_subscriptions() const { return subscriptions_; }
+  virtual void handle_subscription_change() {}
   MessageOutbox& get_outbox() { return outbox_; }
   // Sends the outbox once a reply with `dependency` could leave. Returns the size of the messages.
   std::size_t publish_messages(const shard::Dependency& dependency);
@@ -180,8 +206,8 @@ class PortExecutor : private store::KeyObserver {
   AclLog& get_acl_log() { return acl_log_; }
 
  private:
-  friend class ClientExecutor;
-  friend class RequestRunner;
+  friend class Session;
+  friend class ShardExecutor;
 
   // Asks for a call of run_deferred_work() at `time`, which replaces that of the previous call.
   virtual void schedule_deferred_work_at(MonotonicTime time) = 0;
@@ -189,11 +215,6 @@ class PortExecutor : private store::KeyObserver {
   virtual void handle_write() = 0;
   // Delivers `messages` to their subscribers on all nodes.
   virtual void send_messages(std::vector<Message> messages) = 0;
-  // Brings the users up to date, and later calls handle_confirmation() of the client, if it exists.
-  virtual void confirm_users(std::uint64_t client_id, Duration timeout) = 0;
-  // Later calls handle_fan_out_confirmation() of the client. A port with `fan_outs` implements it.
-  virtual void confirm_fan_out(std::uint64_t /*client_id*/, const FanOutKey& /*key*/,
-                               shard::MoveId /*move_id*/) {}
 
   // store::KeyObserver
   void on_key_changed(std::string_view name) override;
@@ -224,7 +245,7 @@ class PortExecutor : private store::KeyObserver {
   RequestOffloader offloader_{*this};
   AclLog acl_log_;
   SuspensionDetector suspension_detector_;
-  std::map<std::uint64_t, ClientExecutor*> clients_;
+  std::map<std::uint64_t, Session*> sessions_;
   std::vector<Message> ungated_messages_;  // These were published while the port had no copy.
   bool must_serve_all_blocked_ = false;
   bool is_primary_ = false;

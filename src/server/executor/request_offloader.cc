@@ -4,9 +4,9 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
-#include "server/executor/client_executor.h"
 #include "server/executor/detached_environment.h"
 #include "server/executor/owned_request.h"
+#include "server/session.h"
 #include "shard/record_size.h"
 
 namespace keelkv::server {
@@ -23,23 +23,24 @@ constexpr Duration kReservationPollInterval = 250us;
 
 class RequestOffloader::Execution {
  public:
-  Execution(RequestOffloader& offloader, RequestRunner& client, const shard::Request& shard_request,
+  Execution(RequestOffloader& offloader, Session& session, const shard::Operation& operation,
             const AtomicRequest& request)
       : offloader_(offloader),
         port_(offloader.port_),
         thread_(*port_.get_context().offload_thread),
         shard_(*port_.find_shard()),
-        shard_request_{.access = shard_request.access, .slot = shard_request.slot},
+        operation_{.access = operation.access, .slot = operation.slot},
         resources_(port_, request),
         limits_(port_.get_write_limiter().sample_limits(port_)),
-        publisher_refusal_(client.follows_failed_write() ? client.describe_publisher_refusal()
-                                                         : ""),
+        publisher_failure_(session.follows_failed_write()
+                               ? std::optional(session.make_publisher_failure())
+                               : std::nullopt),
         request_(request),
-        environment_(client, thread_, resources_),
-        client_description_(client.describe_for_log()),
+        environment_(session.get_executor().get_environment(), thread_, resources_),
+        client_description_(session.describe_for_log()),
         start_time_(port_.read_clock()),
-        transaction_(shard_.get_slow_command_runner().begin_offload(
-            client.get_output().get_gate(), shard_request_, environment_)) {}
+        transaction_(shard_.get_slow_command_runner().begin_offload(session.get_output().get_gate(),
+                                                                    operation_, environment_)) {}
 
   DetachedEnvironment& get_environment() { return environment_; }
 
@@ -61,13 +62,13 @@ class RequestOffloader::Execution {
       is_oversized_ = shard::exceeds_record(transaction_);
       if (is_oversized_)
         shard::refuse_oversized_transaction(transaction_, environment_.get_reply_buffer(), 0);
-      is_refused_ =
-          limits_.undo_if_exceeded(request_.get(), transaction_, environment_.get_reply(), 0);
-      if (!publisher_refusal_.empty() && has_published_message(environment_.get_messages())) {
+      std::optional<Failure> failure =
+          limits_.find_failure(request_.get(), transaction_, environment_.get_reply_buffer());
+      if (publisher_failure_ && has_published_message(environment_.get_messages()))
+        failure = publisher_failure_;
+      if (failure) {
         transaction_.roll_back();
-        environment_.get_reply().truncate(0);
-        environment_.get_reply().write_error(publisher_refusal_);
-        is_refused_ = true;
+        replace_reply(*std::move(failure));
       }
       if (transaction_.get_effects_bytes() > 0) wait_for_reservations();
     } catch (const RequestStopped& stop) {
@@ -84,6 +85,18 @@ class RequestOffloader::Execution {
   }
 
  private:
+  void replace_reply(Failure failure) {
+    std::string().swap(environment_.get_reply_buffer());
+    failure.write_reply(environment_.get_reply());
+    environment_.set_failure(std::move(failure));
+    is_refused_ = true;
+  }
+
+  ShardExecutor* find_executor() const {
+    ClientEnvironment* const client = environment_.find_client();
+    return client == nullptr ? nullptr : &client->get_session().get_executor();
+  }
+
   // Throws a RequestInterruption if a copy or the log has no room for the result.
   void wait_for_reservations() {
     resources_.set_result_size(transaction_.get_size_change(), transaction_.get_effects_bytes());
@@ -99,18 +112,17 @@ class RequestOffloader::Execution {
   }
 
   bool try_finish() {
-    RequestRunner* const client = environment_.find_client();
+    ShardExecutor* const executor = find_executor();
     const bool was_cancelled = stop_cause_ && stop_cause_->empty();
-    if (client == nullptr || was_cancelled ||
+    if (executor == nullptr || was_cancelled ||
         !shard_.get_slow_command_runner().may_finish_offload())
       return false;
     const Duration duration = port_.read_clock() - start_time_;
     std::vector<Message> messages = environment_.take_messages();
     if (stop_cause_) {
       report_stop(*stop_cause_);
-    } else if (!resources_.get_error().empty()) {
-      std::string().swap(environment_.get_reply_buffer());
-      environment_.get_reply().write_error(resources_.get_error());
+    } else if (std::optional<Failure> failure = resources_.find_failure()) {
+      replace_reply(*std::move(failure));
     } else {
       resources_.mark_committed();
       port_.get_write_limiter().record_growth(limits_, transaction_.get_size_change().growth_bytes);
@@ -123,8 +135,8 @@ class RequestOffloader::Execution {
     resources_.finish_request(environment_.get_reply_buffer().capacity());
     reach_injection_point("offload_finished");
     offloader_.finish_execution(duration);
-    client->finish_slow_request(
-        {shard_request_, request_.get(), environment_.get_reply_buffer(), duration});
+    executor->finish_slow_request({operation_, request_.get(), environment_.get_reply_buffer(),
+                                   environment_.take_failure(), duration});
     // A command must have blocked before the replica applies the entries that could unblock it.
     shard_.resume_after_offload();
     port_.serve_blocked_clients();
@@ -134,10 +146,9 @@ class RequestOffloader::Execution {
   // No stock client resends a request after an error with the code ERR.
   void report_stop(const std::string& cause) {
     reach_injection_point("offload_stopped");
-    environment_.get_reply().truncate(0);
-    environment_.get_reply().write_error(
-        fmt::format("ERR {} stopped and its writes undone, because {}",
-                    request_.get().is_block() ? "Transaction" : "Script", cause));
+    replace_reply(
+        make_rejection(fmt::format("ERR {} stopped and its writes undone, because {}",
+                                   request_.get().is_block() ? "Transaction" : "Script", cause)));
     ++port_.get_statistics().stopped_request_count;
     log_warning("shard {}: {} of {} was stopped and undone, because {}", shard_.get_id(),
                 describe_request(request_.get()), client_description_, cause);
@@ -148,7 +159,7 @@ class RequestOffloader::Execution {
     offloader_.finish_execution(port_.read_clock() - start_time_);
     shard_.get_slow_command_runner().abandon_offload();
     shard_.resume_after_offload();
-    if (RequestRunner* client = environment_.find_client()) client->repeat_slow_request();
+    if (ShardExecutor* executor = find_executor()) executor->repeat_slow_request();
     port_.schedule_retry_of_blocked_commands();
   }
 
@@ -156,10 +167,10 @@ class RequestOffloader::Execution {
   PortExecutor& port_;
   OffloadThread& thread_;
   shard::Shard& shard_;
-  const shard::Request shard_request_;
+  const shard::Operation operation_;
   RequestResources resources_;
   const WriteLimits limits_;
-  std::string publisher_refusal_;  // It is empty if the request may publish.
+  const std::optional<Failure> publisher_failure_;  // It is empty if the request may publish.
   const OwnedRequest request_;
   DetachedEnvironment environment_;
   const std::string client_description_;
@@ -170,12 +181,13 @@ class RequestOffloader::Execution {
   bool is_refused_ = false;
 };
 
-bool RequestOffloader::try_start(RequestRunner& client, const shard::Request& shard_request,
+bool RequestOffloader::try_start(ShardExecutor& executor, const shard::Operation& operation,
                                  const AtomicRequest& request) {
+  Session& session = executor.get_session();
   // A new request must not overtake those that have not been woken yet.
   if (port_.read_clock() < next_start_time_ || !waiting_client_ids_.empty()) {
-    if (std::ranges::count(waiting_client_ids_, client.get_id()) == 0) {
-      waiting_client_ids_.push_back(client.get_id());
+    if (std::ranges::count(waiting_client_ids_, session.get_id()) == 0) {
+      waiting_client_ids_.push_back(session.get_id());
     }
     port_.schedule_next_timeout();
     return false;
@@ -183,15 +195,16 @@ bool RequestOffloader::try_start(RequestRunner& client, const shard::Request& sh
   ++port_.get_statistics().offloaded_request_count;
   // INFO repeats this result while the other thread has the script engine.
   port_.get_script_statistics();
-  auto execution = std::make_unique<Execution>(*this, client, shard_request, request);
+  auto execution = std::make_unique<Execution>(*this, session, operation, request);
   execution_ = execution.get();
   port_.get_context().offload_thread->start_task(
       [execution = std::move(execution)] { execution->run(); });
   return true;
 }
 
-void RequestOffloader::detach_client(const RequestRunner& client) {
-  if (execution_ != nullptr && execution_->get_environment().find_client() == &client) {
+void RequestOffloader::detach_client(const ShardExecutor& executor) {
+  if (execution_ != nullptr &&
+      execution_->get_environment().find_client() == &executor.get_environment()) {
     execution_->get_environment().detach_client();
   }
 }
@@ -210,7 +223,7 @@ void RequestOffloader::cancel_and_wait() {
 
 void RequestOffloader::wake_waiting_clients() {
   for (const std::uint64_t id : std::exchange(waiting_client_ids_, {})) {
-    if (RequestRunner* client = port_.find_client(id)) client->wake();
+    if (Session* session = port_.find_session(id)) session->wake();
   }
 }
 

@@ -8,7 +8,7 @@
 
 namespace keelkv::server {
 
-class RequestRunner;
+class ShardExecutor;
 class PortExecutor;
 
 // Executes the slow requests of one port on its OffloadThread, one at a time. That thread owns the
@@ -18,14 +18,14 @@ class RequestOffloader {
  public:
   explicit RequestOffloader(PortExecutor& port) : port_(port) {}
 
-  // Starts `request`, which the shard has just admitted, and later calls the client's
+  // Starts `request`, which the shard has just admitted, and later calls the executor's
   // finish_slow_request() or repeat_slow_request(). Returns false if it is too early for
   // another slow request, and then wakes the client later.
-  bool try_start(RequestRunner& client, const shard::Request& shard_request,
+  bool try_start(ShardExecutor& executor, const shard::Operation& operation,
                  const AtomicRequest& request);
 
-  // Call this before `client` is destroyed.
-  void detach_client(const RequestRunner& client);
+  // Call this before `executor` is destroyed.
+  void detach_client(const ShardExecutor& executor);
   // Stops the running request if the shard can no longer accept its result.
   void cancel_if_outdated();
   // Stops the running request, and waits until the shard has its database again.

@@ -228,21 +228,21 @@ bool RequestResources::check_timeout() {
   return true;
 }
 
-std::string RequestResources::get_error() const {
+std::optional<Failure> RequestResources::find_failure() const {
   if (has_timed_out_) {
-    return fmt::format(
-        "ERR the command has run for large-command-timeout, {} ms; nothing was changed",
-        timeout_ / 1ms);
+    return make_rejection(
+        fmt::format("ERR the command has run for large-command-timeout, {} ms; nothing was changed",
+                    timeout_ / 1ms));
   }
-  if (refusal_ == SpaceDecision::kGranted) return {};
-  if (refusal_ == SpaceDecision::kOutOfLogSpace) {
-    return fmt::format(
-        "OOM the disks of the log nodes have no room for the result; nothing was changed{}",
-        is_removal(flags_) ? ". Remove fewer elements at a time." : "");
+  if (refusal_ == SpaceDecision::kGranted) return std::nullopt;
+  std::string_view cause = "the disks of the log nodes have no room for the result";
+  if (refusal_ != SpaceDecision::kOutOfLogSpace) {
+    cause = is_removal(flags_) ? "a removal of this size needs more memory than 'maxmemory' leaves"
+                               : "the request would exceed 'maxmemory'";
   }
-  return is_removal(flags_) ? "OOM a removal of this size needs more memory than 'maxmemory' "
-                              "leaves; nothing was changed. Remove fewer elements at a time."
-                            : "OOM the request would exceed 'maxmemory'; nothing was changed";
+  return Failure{Outcome::kOutOfSpace,
+                 fmt::format("OOM {}; nothing was changed{}", cause,
+                             is_removal(flags_) ? ". Remove fewer elements at a time." : "")};
 }
 
 SpaceDecision RequestResources::reserve_space(const shard::SpaceUsage& usage) {

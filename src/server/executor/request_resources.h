@@ -54,9 +54,8 @@ class RequestResources final : private WorkMonitor {
   // Makes the next check throw a RequestInterruption.
   void interrupt_request() { is_interrupted_ = true; }
   bool has_timed_out() const { return has_timed_out_; }
-  // Returns the error reply after a refused reservation or a timeout, and an empty string
-  // otherwise.
-  std::string get_error() const;
+  // Returns nothing unless a reservation was refused or the request has timed out.
+  std::optional<Failure> find_failure() const;
 
  private:
   struct ArgumentSizes {

@@ -120,16 +120,22 @@ void Router::update_gateways() {
   }
 }
 
-std::string Router::describe_refusal(std::optional<Slot> slot, control::ViewId view) const {
+Failure Router::make_refusal(std::optional<Slot> slot, control::ViewId view) const {
   const control::ShardRoute* const route = find_route(slot);
   const control::CopyAddress* const target = view == control::kDirectView || route == nullptr
                                                  ? find_redirection_target(slot)
                                                  : find_other_gateway(route->id, view);
-  if (target != nullptr) {
-    return slot ? fmt::format("MOVED {} {}:{}", *slot, target->host, target->port)
-                : std::string(view == control::kDirectView ? kReadOnlyError : kNotPrimaryError);
-  }
-  return describe_unavailability(slot);
+  if (target == nullptr) return make_unavailability(slot);
+  if (slot)
+    return {Outcome::kMoved, fmt::format("MOVED {} {}:{}", *slot, target->host, target->port),
+            slot};
+  return view == control::kDirectView
+             ? Failure{Outcome::kReadOnly, std::string(kReadOnlyError)}
+             : Failure{Outcome::kUnavailable, std::string(kNotPrimaryError)};
+}
+
+Failure Router::make_unavailability(std::optional<Slot> slot) const {
+  return {Outcome::kUnavailable, describe_unavailability(slot)};
 }
 
 std::string Router::describe_unavailability(std::optional<Slot> slot) const {

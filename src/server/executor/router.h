@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "server/executor/failure.h"
 #include "server/shared_state.h"
 #include "shard/shard.h"
 
@@ -65,11 +66,10 @@ class Router {
   }
   // Call this after the topology, the shard or the port's endpoint has changed.
   void update_gateways();
-  // Returns the error for a request that was not executed: MOVED, READONLY or CLUSTERDOWN.
-  std::string describe_refusal(std::optional<Slot> slot,
-                               control::ViewId view = control::kDirectView) const;
-  // Works like describe_refusal(), but always returns CLUSTERDOWN.
-  std::string describe_unavailability(std::optional<Slot> slot) const;
+  // Returns the failure of a request that was not executed: kMoved, kReadOnly or kUnavailable.
+  Failure make_refusal(std::optional<Slot> slot, control::ViewId view = control::kDirectView) const;
+  // Works like make_refusal(), but always returns kUnavailable.
+  Failure make_unavailability(std::optional<Slot> slot) const;
 
  private:
   const control::Topology& get_topology() const { return *state_.topology; }
@@ -77,6 +77,7 @@ class Router {
   // forced recovery can bring back slots that have moved away.
   [[gnu::cold]] bool has_missed_move_of(Slot slot) const;
   [[gnu::cold]] bool was_recovered_by_force() const;
+  std::string describe_unavailability(std::optional<Slot> slot) const;
   const control::CopyAddress* find_redirection_target(std::optional<Slot> slot) const;
   // Returns whether this port is a former gateway that `view` still lists with `slot`.
   [[gnu::cold]] bool is_draining_with(std::optional<Slot> slot, control::ViewId view) const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/executor/client_executor.h"
+#include "server/session.h"
 
 namespace keelkv::server {
 
@@ -13,23 +13,24 @@ class SessionBlock {
   // A short block has no time limit, so a pause of the process cannot make it fail.
   static constexpr std::size_t kUntimedCommandCount = 64;
 
-  explicit SessionBlock(ClientExecutor& client)
-      : client_(client), deadline_(client.get_port_executor().read_clock() + kMaxDuration) {}
+  explicit SessionBlock(Session& session)
+      : session_(session), deadline_(session.get_port_executor().read_clock() + kMaxDuration) {}
 
   void execute_command(const QueuedCommand& command) {
-    resp::ReplyWriter& reply = client_.get_reply();
+    resp::ReplyWriter& reply = session_.get_reply();
     if (reply_bytes_ > kMaxReplyBytes || (++command_count_ > kUntimedCommandCount &&
-                                          client_.get_port_executor().read_clock() > deadline_)) {
+                                          session_.get_port_executor().read_clock() > deadline_)) {
       return reply.write_error(
           "ERR not executed; the block's server commands exceed 4 MiB or 100 ms");
     }
     const std::size_t reply_begin = reply.get_position();
-    client_.execute_nested_command(*command.spec, command.arguments.get(), nullptr);
+    session_.get_executor().get_environment().execute_nested_command(
+        *command.spec, command.arguments.get(), nullptr);
     reply_bytes_ += reply.get_position() - reply_begin;
   }
 
  private:
-  ClientExecutor& client_;
+  Session& session_;
   const MonotonicTime deadline_;
   std::size_t command_count_ = 0;
   std::size_t reply_bytes_ = 0;

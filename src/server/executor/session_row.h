@@ -1,6 +1,9 @@
 // Builds the rows of the command table whose handlers take a client instead of a transaction.
 #pragma once
 
+#include <stdexcept>
+#include <type_traits>
+
 #include "commands/command_spec.h"
 
 namespace keelkv::server {
@@ -23,23 +26,33 @@ inline constexpr std::uint32_t kAnyRole = commands::kAllowLoading | commands::kA
 // The handler suspends its request, so it cannot be part of a transaction or a script.
 inline constexpr std::uint32_t kSuspends = commands::kNoMulti | commands::kNoScript;
 
-template <typename Client>
-void call_session_handler(void (*handler)(Client&, commands::Arguments, resp::ReplyWriter&),
-                          commands::Environment& environment, commands::Arguments arguments,
-                          resp::ReplyWriter& reply) {
-  handler(static_cast<Client&>(environment), arguments, reply);
-}
+class ClientConnection;
+class Session;
 
-// `kHandler` takes a ClientExecutor or a Session, the arguments and the reply.
+// `environment` is the argument of a session handler, or of the action of use_session().
+Session& get_session(commands::Environment& environment);
+// Throws CommandError for a forwarded client.
+ClientConnection& get_connection(commands::Environment& environment);
+
+// `kHandler` takes a Session or a ClientConnection, the arguments and the reply. A gateway forwards
+// each command of a block that lacks kNoScript, so only one with that flag can need the connection.
 template <auto kHandler>
 constexpr commands::CommandSpec make_session_row(std::string_view name, int arity,
                                                  std::uint32_t flags, std::uint32_t categories,
                                                  std::string_view syntax = {},
                                                  commands::KeySpec keys = commands::kNoKeys) {
+  constexpr bool kTakesSession =
+      std::is_invocable_v<decltype(kHandler), Session&, commands::Arguments, resp::ReplyWriter&>;
   const auto handler = [](commands::Environment& environment, commands::Arguments arguments,
                           resp::ReplyWriter& reply) {
-    call_session_handler(kHandler, environment, arguments, reply);
+    if constexpr (kTakesSession) {
+      kHandler(get_session(environment), arguments, reply);
+    } else {
+      kHandler(get_connection(environment), arguments, reply);
+    }
   };
+  if (!kTakesSession && (flags & commands::kNoScript) == 0)
+    throw std::logic_error("a handler that takes a ClientConnection needs kNoScript");
   return {name, arity, flags, keys, categories, nullptr, handler, syntax};
 }
 

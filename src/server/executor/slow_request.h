@@ -10,7 +10,7 @@
 
 namespace keelkv::server {
 
-class RequestRunner;
+class ShardExecutor;
 
 struct SlowStart {
   // This is false if the shard has undone the request, as in Shard::execute(), or if it is the turn
@@ -21,16 +21,17 @@ struct SlowStart {
 };
 
 // Starts `request`, which the shard has just admitted, on another thread. It runs on a fork if its
-// keys are known, and otherwise takes the shard's database. If it runs, the client gets one
+// keys are known, and otherwise takes the shard's database. If it runs, the executor gets one
 // call of finish_slow_request() or repeat_slow_request() if it still exists. A fork checks neither
 // watches nor limits, so `may_fork` requires an attempt on the worker directly before.
-SlowStart start_slow_request(RequestRunner& client, const shard::Request& shard_request,
+SlowStart start_slow_request(ShardExecutor& executor, const shard::Operation& operation,
                              const AtomicRequest& request, bool may_fork);
 
 struct SlowResult {
-  const shard::Request& shard_request;
+  const shard::Operation& operation;
   const AtomicRequest& request;
   std::string& reply;
+  std::unique_ptr<Failure> failure;  // It is null unless the request may have been refused.
   Duration duration;
   // This is empty if the request had the shard's database, whose transaction is then still open.
   std::optional<shard::Dependency> fork_dependency = std::nullopt;

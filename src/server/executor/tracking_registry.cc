@@ -1,8 +1,8 @@
 #include "server/executor/tracking_registry.h"
 
 #include "base/injection.h"
-#include "server/executor/client_executor.h"
-#include "server/executor/client_tracker.h"
+#include "server/connection/client_connection.h"
+#include "server/connection/client_tracker.h"
 #include "server/executor/port_executor.h"
 
 namespace keelkv::server {
@@ -71,7 +71,7 @@ TrackingRegistry::ItemSet::iterator TrackingRegistry::erase_item(ItemSet::iterat
 
 std::uint64_t TrackingRegistry::get_current_writer() const {
   if (writer_id_ == 0 || writing_executor_id_ == 0) return writer_id_;
-  const ClientExecutor* const executor = port_.find_client(writing_executor_id_);
+  const Session* const executor = port_.find_session(writing_executor_id_);
   const bool is_executing =
       executor != nullptr && executor->get_request_state() == RequestState::kExecuting;
   return is_executing ? writer_id_ : 0;

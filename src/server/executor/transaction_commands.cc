@@ -13,12 +13,13 @@ using resp::ReplyWriter;
 bool uses_all_slots(const CommandSpec& spec) { return spec.handler != nullptr && !spec.has_keys(); }
 
 // A command such as FLUSHALL has to wait while any slot is frozen for a move.
-bool admit_transaction(ClientExecutor& client, const shard::Request& request,
-                       bool needs_all_slots) {
-  return client.admit(request) && (!needs_all_slots || client.admit({.access = request.access}));
+bool admit_transaction(Session& client, const shard::Operation& request, bool needs_all_slots) {
+  ShardExecutor& executor = client.get_executor();
+  return !executor.check_admission(request) &&
+         !(needs_all_slots && executor.check_admission({.access = request.access}));
 }
 
-const CommandSpec& resolve_wrapped_command(ClientExecutor& client, Arguments arguments,
+const CommandSpec& resolve_wrapped_command(Session& client, Arguments arguments,
                                            std::optional<Slot>& slot) {
   if (arguments.empty()) throw_error("ERR IDEMPOTENT needs a command, except directly after MULTI");
   const CommandSpec* const spec = client.get_command_table().resolve_command(arguments);
@@ -31,7 +32,7 @@ const CommandSpec& resolve_wrapped_command(ClientExecutor& client, Arguments arg
   return *spec;
 }
 
-TokenRequest parse_client_token(const ClientExecutor& client, Arguments arguments) {
+TokenRequest parse_client_token(const Session& client, Arguments arguments) {
   TokenRequest token = parse_token_request(arguments);
   if (const User* user = client.get_user()) {
     token.user_name = user->get_name();
@@ -40,13 +41,13 @@ TokenRequest parse_client_token(const ClientExecutor& client, Arguments argument
   return token;
 }
 
-void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter& /*reply*/) {
+void execute_idempotent(Session& client, Arguments arguments, ReplyWriter& /*reply*/) {
   const TokenRequest token = parse_client_token(client, arguments);
   std::optional<Slot> slot = get_key_slot(token.name);
   const CommandSpec& spec = resolve_wrapped_command(client, token.command, slot);
   if (token.watched_key && get_key_slot(*token.watched_key) != slot)
     throw_error("{}", kCrossSlotError);
-  const shard::Request request = client.make_shard_request(kWrite, slot);
+  const shard::Operation request = client.get_executor().make_operation(kWrite, slot);
   if (!admit_transaction(client, request, uses_all_slots(spec))) return;
   if (token.pause_ms > 0) {
     const bool is_refused = !client.get_watches().is_key_unchanged(token.watched_key.value_or(""));
@@ -54,7 +55,8 @@ void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter
     copy.pause_other_writers(client.get_output().get_gate(), get_key_slot(token.name),
                              is_refused ? token.pause_ms * 1ms : 0ms);
   }
-  client.execute_atomically(request, {.spec = &spec, .arguments = token.command, .token = &token});
+  client.get_executor().execute_atomically(
+      request, {.spec = &spec, .arguments = token.command, .token = &token});
   if (!token.watched_key) return;
   // The watches have ignored this command's writes, so a later EXEC cannot rely on them.
   client.get_watches().set_ignores_writes(false);
@@ -65,7 +67,7 @@ bool is_token(const QueuedCommand& command) { return command.spec->has_flag(kHas
 
 // Removes the leading IDEMPOTENT from `block`, and returns its arguments.
 std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block,
-                                               const ClientExecutor& client) {
+                                               const Session& client) {
   std::optional<TokenRequest> token;
   if (!block.empty() && is_token(block.front())) {
     token = parse_client_token(client, block.front().arguments.get());
@@ -78,29 +80,30 @@ std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& b
   return token;
 }
 
-void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWriter& reply) {
+void execute_queue(Session& client, const CommandQueue& queue, ReplyWriter& reply) {
   if (queue.has_rejected_command) {
     throw_error("EXECABORT Transaction discarded because of previous errors.");
   }
   if (queue.has_several_slots) throw_error("{}", kCrossSlotError);
   std::span<const QueuedCommand> block = queue.commands;
   const std::optional<TokenRequest> token = take_token_request(block, client);
-  if (const auto error = check_block_permissions(client, block)) throw_error("{}", *error);
-  if (!client.needs_keyspace(queue)) {
+  if (const auto error = check_block_permissions(client.get_executor().get_environment(), block))
+    throw_error("{}", *error);
+  if (!client.get_executor().needs_keyspace(queue)) {
     reply.write_array_header(block.size());
     SessionBlock session_block(client);
     for (const QueuedCommand& command : block) session_block.execute_command(command);
     return;
   }
-  const shard::Request request = client.make_shard_request(queue.flags, queue.slot);
+  const shard::Operation request = client.get_executor().make_operation(queue.flags, queue.slot);
   const bool needs_all_slots = std::ranges::any_of(
       block, [](const QueuedCommand& command) { return uses_all_slots(*command.spec); });
   if (!admit_transaction(client, request, needs_all_slots)) return;
-  client.execute_atomically(request,
-                            {.block = block, .token = token ? &*token : nullptr, .queue = &queue});
+  client.get_executor().execute_atomically(
+      request, {.block = block, .token = token ? &*token : nullptr, .queue = &queue});
 }
 
-void execute_exec(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_exec(Session& client, Arguments /*arguments*/, ReplyWriter& reply) {
   std::shared_ptr<CommandQueue> queue = client.take_command_queue();
   if (!queue) throw_error("ERR EXEC without MULTI");
   try {
@@ -116,12 +119,12 @@ void execute_exec(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& 
   }
 }
 
-void execute_multi(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_multi(Session& client, Arguments /*arguments*/, ReplyWriter& reply) {
   client.set_command_queue(std::make_shared<CommandQueue>());
   reply.write_ok();
 }
 
-void execute_discard(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_discard(Session& client, Arguments /*arguments*/, ReplyWriter& reply) {
   if (!client.take_command_queue()) throw_error("ERR DISCARD without MULTI");
   client.get_watches().clear();
   reply.write_ok();
@@ -133,8 +136,8 @@ void execute_watch(CommandContext& context) {
   for (Arguments keys = context.arguments.subspan(1); !keys.empty();) {
     const Arguments step_keys = keys.first(std::min(keys.size(), kMaxKeysPerStep));
     keys = keys.subspan(step_keys.size());
-    context.environment.use_session([&](Environment& session) {
-      auto& client = static_cast<ClientExecutor&>(session);
+    context.environment.use_session([&](Environment& environment) {
+      Session& client = get_session(environment);
       for (const std::string_view key : step_keys) {
         client.get_watches().add_key(key, context.transaction.open_without_value(key).exists());
       }
@@ -145,7 +148,7 @@ void execute_watch(CommandContext& context) {
 }
 
 // A block keeps its watches until EXEC ends, because it may be undone and executed again.
-void execute_unwatch(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+void execute_unwatch(Session& client, Arguments /*arguments*/, ReplyWriter& reply) {
   if (!client.is_in_nested_command()) client.get_watches().clear();
   reply.write_ok();
 }
@@ -163,8 +166,8 @@ void execute_tokenset(CommandContext& context) {
   const bool is_fence = reader.accept_keyword("fence");
   reader.expect_end();
   if (is_fence) {
-    context.environment.use_session([](Environment& session) {
-      static_cast<ClientExecutor&>(session).get_port_executor().get_watches().record_shard_change();
+    context.environment.use_session([](Environment& environment) {
+      get_session(environment).get_port_executor().get_watches().record_shard_change();
     });
   }
   const TokenValue value = TokenValue::decode(bytes);

@@ -7,7 +7,7 @@
 namespace keelkv::server {
 
 // Returns the rows of MULTI, EXEC, DISCARD, WATCH, UNWATCH and IDEMPOTENT. Their handlers need a
-// ClientExecutor as the environment.
+// Session as the environment.
 std::span<const commands::CommandSpec> get_transaction_commands();
 
 }  // namespace keelkv::server

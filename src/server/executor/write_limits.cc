@@ -54,32 +54,30 @@ std::optional<std::string_view> find_refusal(const WriteLimits& limits,
 
 // Only its execution shows whether a script is refused. Outside a block, it may catch the error and
 // delete data instead, but its `reply` must not report a refusal for writes that commit.
-std::optional<std::string_view> find_script_refusal(const WriteLimits& limits,
-                                                    const AtomicRequest& request,
-                                                    const store::Transaction& transaction,
-                                                    std::string_view reply) {
+std::optional<Failure> find_script_refusal(const WriteLimits& limits, const AtomicRequest& request,
+                                           const store::Transaction& transaction,
+                                           std::string_view reply) {
   const bool reports_refusal = reply.starts_with("-OOM ") || reply.starts_with("-MIGRATING ");
   if (!transaction.has_refused_write() || (!request.is_block() && !reports_refusal))
     return std::nullopt;
-  if (transaction.is_migrating()) return commands::kMigratingError;
-  return limits.space_level == SpaceLevel::kAvailable ? kOutOfMemoryError
-                                                      : commands::kLogSpaceError;
+  if (transaction.is_migrating())
+    return make_write_refusal(request, Outcome::kMigrating, commands::kMigratingError);
+  return make_write_refusal(
+      request, Outcome::kOutOfSpace,
+      limits.space_level == SpaceLevel::kAvailable ? kOutOfMemoryError : commands::kLogSpaceError);
 }
 
 }  // namespace
 
-bool WriteLimits::undo_if_exceeded(const AtomicRequest& request, store::Transaction& transaction,
-                                   resp::ReplyWriter& reply, std::size_t reply_begin) const {
-  std::optional<std::string_view> error;
-  if (transaction.has_requested_write()) error = find_refusal(*this, request, transaction);
+std::optional<Failure> WriteLimits::find_failure(const AtomicRequest& request,
+                                                 const store::Transaction& transaction,
+                                                 std::string_view reply) const {
+  if (transaction.has_requested_write()) {
+    if (const std::optional<std::string_view> error = find_refusal(*this, request, transaction))
+      return make_write_refusal(request, Outcome::kOutOfSpace, *error);
+  }
   // A request whose only write was refused may still have published.
-  if (!error)
-    error = find_script_refusal(*this, request, transaction, reply.get_bytes_since(reply_begin));
-  if (!error) return false;
-  transaction.roll_back();
-  reply.truncate(reply_begin);
-  reply.write_error(request.is_block() ? describe_discarded_block(*error) : std::string(*error));
-  return true;
+  return find_script_refusal(*this, request, transaction, reply);
 }
 
 WriteLimits WriteLimiter::sample_limits(const PortExecutor& port) {

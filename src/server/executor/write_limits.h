@@ -21,11 +21,12 @@ struct WriteLimits {
 
   bool is_active() const { return memory_margin || space_level != SpaceLevel::kAvailable; }
 
-  // If the writes of `request` exceed a limit, undoes `transaction`, replaces the reply that starts
-  // at `reply_begin` with an error, and returns true. Precondition: if is_active(), `transaction`
-  // has measured its size change.
-  bool undo_if_exceeded(const AtomicRequest& request, store::Transaction& transaction,
-                        resp::ReplyWriter& reply, std::size_t reply_begin) const;
+  // Returns a failure if the writes of `request`, whose reply is `reply`, exceed a limit. The
+  // caller then undoes `transaction`. Precondition: if is_active(), that has measured its size
+  // change.
+  std::optional<Failure> find_failure(const AtomicRequest& request,
+                                      const store::Transaction& transaction,
+                                      std::string_view reply) const;
 
   // It is set only at the memory limit.
   std::optional<MemoryMargin> memory_margin;

@@ -3,8 +3,8 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "resp/reply_parser.h"
-#include "server/executor/client_executor.h"
 #include "server/forwarding/primary_stream.h"
+#include "server/forwarding/untyped_reply.h"
 
 namespace keelkv::server {
 
@@ -12,21 +12,30 @@ static_assert(kMaxLoggedReplyBytes + ((kMaxForwardedRequestCount + 4) * (kMaxVar
               shard::kMaxReceiptBytes);
 
 ForwardedClient::ForwardedClient(PrimaryStream& stream, SessionIndex index)
-    : stream_(stream), index_(index), executor_(stream.get_port().make_forwarded_executor()) {
-  executor_->set_forwarded_client(*this);
-  executor_->get_output().get_gate().set_receipt_source(*this);
+    : Session(stream.get_port(), stream.get_port().allocate_session_id()),
+      stream_(stream),
+      index_(index) {
+  get_output().get_gate().set_receipt_source(*this);
+  // The gateway has applied the limits of the client's input, and its credit bounds the total.
+  get_input().set_limits({.max_bulk_bytes = SIZE_MAX / 2, .max_request_bytes = SIZE_MAX / 2});
 }
-
-ForwardedClient::~ForwardedClient() = default;
-
-void ForwardedClient::wake() { executor_->wake(); }
 
 bool ForwardedClient::is_cancelled() const { return is_aborted_ || !stream_.is_serving(); }
 
-bool ForwardedClient::can_execute() const {
-  return total_reply_bytes_ - credited_reply_bytes_ + executor_->get_output().get_held_bytes() <
+bool ForwardedClient::has_credit() const {
+  return total_reply_bytes_ - credited_reply_bytes_ + get_output().get_held_bytes() <
              kReplyWindowBytes &&
          !is_cancelled();
+}
+
+bool ForwardedClient::can_execute() const {
+  return !has_pending_request() && has_credit() && !is_output_full(/*socket_bytes=*/0) &&
+         !has_abandoned_pop();
+}
+
+// A gateway resends a request that is not in the log before its next fence.
+std::shared_ptr<const void> ForwardedClient::find_write_permit() const {
+  return stream_.get_lifetime();
 }
 
 void ForwardedClient::abort() {
@@ -36,7 +45,50 @@ void ForwardedClient::abort() {
   stream_.schedule_client_removal(index_);
 }
 
-bool ForwardedClient::try_close_for_failover() { return stream_.try_close_for_failover(); }
+bool ForwardedClient::try_reroute_request(shard::Admission admission) {
+  return admission == shard::Admission::kUnavailable && stream_.try_close_for_failover();
+}
+
+// --- Turns ---
+
+void ForwardedClient::handle_wakeup() {
+  send_replies();
+  if (has_waiting_requests() || get_executor().has_due_retry()) schedule_turn();
+  account_buffers();
+}
+
+void ForwardedClient::finish_turn(bool is_input_exhausted) {
+  end_parsing(is_input_exhausted);
+  send_replies();
+  schedule_further_turn();
+  account_buffers();
+}
+
+void ForwardedClient::account_buffers() {
+  const std::size_t input_bytes = get_input().get_size();
+  const BufferUsage usage{
+      .input_bytes = input_bytes,
+      .unsent_bytes = get_output().get_held_bytes(),
+      .other_bytes = get_block_bytes() + backlog_bytes_ + unlogged_replies_.size(),
+      .pipeline_bytes = 2 * std::min(input_bytes, kMaxForwardedRequestBytes),
+      .has_waiting_requests = has_waiting_requests()};
+  if (!get_buffers().needs_update(usage.get_total_bytes())) [[likely]] {
+    return;
+  }
+  const BufferAccount::Excess excess = get_buffers().update_usage(usage, /*is_retry=*/false);
+  if (!is_cancelled()) enforce_buffer_limit(excess);
+  get_buffers().record_client_wait(waits_for_client(), get_port_executor().read_clock());
+}
+
+bool ForwardedClient::waits_for_client() const {
+  return !has_pending_request() && get_output().get_gate().is_empty() &&
+         (!has_waiting_requests() || !has_credit());
+}
+
+void ForwardedClient::free_empty_buffers() {
+  Session::free_empty_buffers();
+  unlogged_replies_.free_if_empty();
+}
 
 // --- Requests ---
 
@@ -47,7 +99,14 @@ bool ForwardedClient::handle_item(const Item& item) {
       credited_reply_bytes_ = item.value;
       acknowledged_end_sequence_ = item.sequence;
       if (!unlogged_replies_.empty()) drop_acknowledged_replies(item.sequence);
-      item.payload.empty() ? wake() : executor_->append_input(item.payload);
+      if (item.payload.empty()) {
+        wake();
+        return true;
+      }
+      get_port_executor().get_statistics().input_bytes += item.payload.size();
+      append_input(item.payload);
+      schedule_turn();
+      if (get_input().get_size() > kMaxWaitingInputBytes) account_buffers();
       return true;
     case ItemType::kSessionState:
       return apply_state(item);
@@ -63,13 +122,19 @@ bool ForwardedClient::handle_item(const Item& item) {
         sequences_behind_failed_write_.insert(item.sequence);
       return sequences_behind_failed_write_.size() <= kMaxForwardedRequestCount;
     case ItemType::kUnblock:
-      if (item.sequence == executing_sequence_ && executor_->is_blocked()) {
-        executor_->unblock(item.payload);
-      }
+      if (item.sequence == executing_sequence_ && is_blocked()) handle_unblock(item);
       return true;
     default:
       return false;
   }
+}
+
+void ForwardedClient::handle_unblock(const Item& item) {
+  if (item.payload.empty()) return get_executor().unblock(std::nullopt);
+  get_executor().unblock(
+      item.value != 0
+          ? Failure{static_cast<Outcome>(item.value), std::string(item.payload)}
+          : guess_failure(fmt::format("-{}", item.payload)).value_or(make_rejection(item.payload)));
 }
 
 bool ForwardedClient::apply_state(const Item& item) {
@@ -80,68 +145,116 @@ bool ForwardedClient::apply_state(const Item& item) {
   user_id_ = state->user_id;
   apply_users();
   // The gateway may have learned of a new user before this node.
-  if (executor_->get_user() == nullptr && !executor_->has_pending_request())
-    executor_->wait_for_current_users();
-  executor_->get_reply().set_protocol(state->is_resp3 ? resp::Protocol::kResp3
-                                                      : resp::Protocol::kResp2);
-  executor_->set_records_script_reads((item.value & kNeedsScriptReads) != 0);
+  if (get_user() == nullptr && !has_pending_request()) {
+    enter_state(RequestState::kExecuting);
+    enter_state(RequestState::kAuthorizing);
+    PortExecutor& port = get_port_executor();
+    port.confirm_users(get_id(), port.find_shard()->get_options().reply_timeout);
+  }
+  get_reply().set_protocol(state->is_resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2);
+  get_executor().get_environment().set_records_script_reads((item.value & kNeedsScriptReads) != 0);
   reports_expiry_ = (item.value & kNeedsExpiry) != 0;
-  executor_->set_view(state->view);
-  executor_->get_info().address = std::move(state->address);
-  if (state->has_lost_watch) executor_->get_watches().invalidate();
+  reports_failures_ = (item.value & kNeedsFailures) != 0;
+  set_view(state->view);
+  get_info().address = std::move(state->address);
+  if (state->has_lost_watch) get_watches().invalidate();
   return true;
 }
 
 bool ForwardedClient::apply_details(const Item& item) {
   Result<SessionDetails> details = decode<SessionDetails>(item.payload);
   if (!details) return false;
-  executor_->get_info().name = std::move(details->client_name);
+  get_info().name = std::move(details->client_name);
   move_check_ = details->move_check;
   return true;
 }
 
-void ForwardedClient::apply_users() { executor_->adopt_user(user_name_, user_id_); }
+void ForwardedClient::apply_users() { get_authorization().adopt_user(user_name_, user_id_); }
 
-bool ForwardedClient::take_framing(const commands::CommandSpec& spec,
-                                   commands::Arguments arguments) {
+bool ForwardedClient::execute_request(ClientRequest& request, MonotonicTime& now) {
+  if (resume_request(request)) [[unlikely]] {
+    return true;
+  }
+  const std::size_t reply_begin = begin_attempt(request.spec, now);
+  const Dispatch dispatch = dispatch_request(request);
+  now = get_port_executor().read_clock();
+  return end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); });
+}
+
+// The users and the pause of this node can differ from those of the gateway.
+[[gnu::always_inline]] inline Dispatch ForwardedClient::dispatch_request(ClientRequest& request) {
+  if (request.spec == nullptr) [[unlikely]] {
+    return refuse_request(
+        make_rejection(get_command_table().describe_rejection(request.arguments)));
+  }
+  const commands::CommandSpec& spec = *request.spec;
+  prepare_tracking();
+  if ((spec.handler == nullptr || find_command_queue() != nullptr) && take_framing(request))
+    return Dispatch::kQueued;
+  if (const auto dispatch = check_abandoned_pop(spec)) return *dispatch;
+  if (const auto dispatch = check_users(request)) return *dispatch;
+  if (get_user() == nullptr || !get_user()->is_unrestricted()) [[unlikely]] {
+    if (const auto error = check_permissions(spec, request.arguments))
+      return refuse_request(make_rejection(*error));
+  }
+  if (const auto dispatch = check_pause(spec)) return *dispatch;
+  if (!locate_request(request)) return refuse_request(make_rejection(kCrossSlotError));
+  if (request.slot) mark_key_use();
+  if (!request.slot || spec.has_flag(kHasToken)) [[unlikely]] {
+    if (const ShardScope scope = find_scope(request); has_missed_move(scope))
+      return refuse_request(make_rejection(kMissedMoveError));
+  }
+  if (find_command_queue() != nullptr) [[unlikely]] {
+    if (const auto dispatch = check_publishing_block(spec)) return *dispatch;
+  }
+  return get_executor().submit_request(request);
+}
+
+[[gnu::always_inline]] inline void ForwardedClient::prepare_tracking() {
   // A gateway that is the primary applies no receipts, from which it could learn who wrote a key.
   if (PortExecutor& port = stream_.get_port();
       port.get_tracking().has_trackers() && !stream_.is_remote()) [[unlikely]] {
-    port.get_gateway().attribute_changes(index_, executing_sequence_, executor_->get_id());
+    port.get_gateway().attribute_changes(index_, executing_sequence_, get_id());
   }
   if (reports_expiry_ && !initial_expiry_count_) [[unlikely]] {
     initial_expiry_count_ = find_expiry_count().value_or(0);
   }
-  if (executor_->find_command_queue() != nullptr) {
+}
+
+bool ForwardedClient::take_framing(const ClientRequest& request) {
+  const commands::CommandSpec& spec = *request.spec;
+  if (find_command_queue() != nullptr) {
+    is_writing_block_ = (get_command_queue().flags & kWriteFlags) != 0;
     if (spec.has_flag(kExecutesQueue)) return false;
     std::optional<Slot> slot;
-    merge_key_slots(spec, arguments, slot);
-    executor_->get_command_queue().add_command(spec, arguments, slot);
-  } else if (spec.handler != nullptr || spec.has_flag(kHasToken)) {
+    merge_key_slots(spec, request.arguments, slot);
+    get_command_queue().add_command(spec, request.arguments, slot);
+  } else if (spec.has_flag(kHasToken)) {
     return false;
   } else if (spec.name == "multi") {
-    executor_->set_command_queue(std::make_shared<CommandQueue>());
+    set_command_queue(std::make_shared<CommandQueue>());
   } else {
-    executor_->get_watches().clear();
+    get_watches().clear();
   }
   return true;
 }
 
-void ForwardedClient::take_messages(const shard::Dependency& dependency) {
+void ForwardedClient::claim_messages(const shard::Dependency& dependency) {
   MessageOutbox& outbox = stream_.get_port().get_outbox();
   for (Message& message : outbox.take_messages()) {
     if (message.scope == MessageScope::kPort) {
       outbox.add_message(std::move(message));
     } else if (!dependency.was_undone) {
-      executor_->get_output().add_message_bytes(message.channel.size() + message.payload.size());
+      get_output().add_message_bytes(message.channel.size() + message.payload.size());
       messages_[executing_sequence_].push_back(std::move(message));
     }
   }
 }
 
-void ForwardedClient::send_script_reads(const ScriptReads& reads, Lsn lsn) {
-  if (!is_cancelled())
-    send_item({ItemType::kScriptReads, index_, executing_sequence_, lsn, encode(reads)});
+void ForwardedClient::report_script_reads(const ScriptReads& reads) {
+  if (is_cancelled()) return;
+  const Lsn lsn = get_port_executor().find_shard()->get_applied_lsn();
+  send_item({ItemType::kScriptReads, index_, executing_sequence_, lsn, encode(reads)});
 }
 
 std::optional<std::uint64_t> ForwardedClient::find_expiry_count() const {
@@ -155,12 +268,19 @@ std::optional<std::uint64_t> ForwardedClient::find_expiry_count() const {
 
 // The writes that full disks still admit, such as GETEX or LPOP, must remain small records.
 std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
-  return executor_->get_log_space_level() == SpaceLevel::kAvailable
+  return get_port_executor().find_shard()->get_log_space_level() == SpaceLevel::kAvailable
              ? kMaxLoggedReplyBytes
              : kMaxLoggedReplyBytesOnFullDisks;
 }
 
-void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::string_view reply) {
+void ForwardedClient::finish_request(std::size_t reply_begin) {
+  end_execution();
+  const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+  if (reply.empty()) return;
+  if (const std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure())
+      [[unlikely]] {
+    record_failure(*failure);
+  }
   const SequenceNumber sequence = executing_sequence_++;
   if (!sequences_behind_failed_write_.empty()) [[unlikely]] {
     sequences_behind_failed_write_.erase(sequence);
@@ -169,7 +289,21 @@ void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::str
       !is_cancelled()) [[unlikely]] {
     send_item({ItemType::kExpiry, index_, sequence});
   }
-  if (std::exchange(has_logged_request_, false)) return;
+  if (!std::exchange(has_logged_request_, false)) keep_unlogged_reply(sequence, reply);
+}
+
+void ForwardedClient::record_failure(const Failure& failure) {
+  if (!failure.loses_valid_write()) return;
+  if (reports_failures_) failures_.insert_or_assign(executing_sequence_, failure);
+  const commands::CommandSpec& spec = *get_last_command();
+  const bool may_write =
+      spec.has_flag(kExecutesQueue) ? is_writing_block_ : spec.has_flag(kWriteFlags);
+  if (may_write && failure.outcome != Outcome::kBehindFailedWrite)
+    failed_end_sequence_ = executing_sequence_ + 1;
+}
+
+void ForwardedClient::keep_unlogged_reply(SequenceNumber sequence, std::string_view reply) {
+  const commands::CommandSpec* const spec = get_last_command();
   const bool is_repeatable =
       spec != nullptr && is_repeatable_read(*spec) && !reply.starts_with('-');
   if (is_repeatable && reach_injection_point("bug_repeat_read_before_carried_reply")) return;
@@ -200,7 +334,7 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
   // A forked write has read its keys long before this record, and earlier reads must precede that.
   // The gateway cannot repeat a read of a key that another client's forked write has locked.
   if (carried_bytes_ < unlogged_replies_.size() &&
-      (executor_->get_request_state() == RequestState::kRunning ||
+      (get_request_state() == RequestState::kRunning ||
        stream_.get_port().find_shard()->get_slow_command_runner().has_open_group()) &&
       !reach_injection_point("bug_repeat_read_before_forked_write")) {
     carried_bytes_ = unlogged_replies_.size();
@@ -221,29 +355,45 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
 
 void ForwardedClient::send_replies() {
   if (is_cancelled()) return;
-  shard::ReplyGate& gate = executor_->get_output().get_gate();
+  shard::ReplyGate& gate = get_output().get_gate();
   // The gateway keeps a resolved request across failovers, so the state that it shows must commit.
-  const bool is_resolved = executor_->has_resolved_request();
+  const BlockedCommand* const command = get_executor().find_blocked_command();
+  const bool is_resolved = command != nullptr && command->has_replaced_arguments();
   if (!gate.is_empty()) gate.release_replies(*this, stream_.may_offer() && !is_resolved);
   if (!backlog_.empty()) [[unlikely]] {
     send_backlog(/*must_send_all=*/false);
   }
   if (!gate.is_empty()) return;
-  if ((executor_->is_blocked() || executor_->has_abandoned_pop()) &&
+  if ((is_blocked() || has_abandoned_pop()) &&
       std::exchange(blocked_sequence_, executing_sequence_) != executing_sequence_) [[unlikely]] {
-    const shard::Dependency& dependency = executor_->get_output().get_last_dependency();
-    const bool is_committed =
-        dependency.lsn == 0 ||
-        stream_.get_port().find_shard()->get_commit_tracker().is_committed(dependency);
-    send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U,
-               is_resolved && is_committed ? executor_->encode_resolved_request() : std::string()});
+    report_blocking();
   }
-  if (backlog_.empty()) executor_->get_output().forget_released_replies();
+  if (backlog_.empty()) get_output().forget_released_replies();
+}
+
+void ForwardedClient::report_blocking() {
+  const BlockedCommand* const command = get_executor().find_blocked_command();
+  const shard::Dependency& dependency = get_output().get_last_dependency();
+  std::string resolved_request;
+  if (command != nullptr && command->has_replaced_arguments() &&
+      (dependency.lsn == 0 ||
+       get_port_executor().find_shard()->get_commit_tracker().is_committed(dependency))) {
+    resp::ReplyWriter(resolved_request).write_bulk_string_array(command->get_request().arguments);
+  }
+  send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U,
+             resolved_request});
+}
+
+// The gate has passed on all earlier replies.
+void ForwardedClient::write_failed_reply(const shard::FailedReply& reply, std::string& output) {
+  Failure failure = describe_failed_reply(reply);
+  output += failure.encode_reply();
+  if (reports_failures_) failures_.insert_or_assign(next_reply_sequence_, std::move(failure));
 }
 
 void ForwardedClient::send_final_replies() {
   if (is_aborted_) return;
-  executor_->get_output().get_gate().release_final_replies(*this);
+  get_output().get_gate().release_final_replies(*this);
   send_backlog(/*must_send_all=*/true);
 }
 
@@ -256,6 +406,11 @@ void ForwardedClient::consume_reply(std::string_view reply, Lsn uncommitted_lsn,
   if (!messages_.empty() && messages_.begin()->first == sequence) [[unlikely]] {
     send_item({ItemType::kMessages, index_, sequence, 0, encode(messages_.begin()->second)});
     messages_.erase(messages_.begin());
+  }
+  if (!failures_.empty() && failures_.begin()->first == sequence) [[unlikely]] {
+    const Failure failure = std::move(failures_.extract(failures_.begin()).mapped());
+    send_item({failure.discards_block ? ItemType::kBlockFailure : ItemType::kFailure, index_,
+               sequence, std::to_underlying(failure.outcome), failure.error});
   }
   total_reply_bytes_ += reply.size();
   send_item({ItemType::kReply, index_, sequence, uncommitted_lsn, reply}, storage);

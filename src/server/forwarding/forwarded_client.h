@@ -1,5 +1,5 @@
-// This file defines the primary's side of one client of a gateway. It owns an executor without a
-// socket, feeds it the forwarded requests, returns their replies and writes their receipts.
+// This file defines the primary's side of one client of a gateway. It passes the forwarded requests
+// to its executor, returns their replies and writes their receipts.
 #pragma once
 
 #include <list>
@@ -12,69 +12,49 @@
 
 #include "server/forwarding/fifo_buffer.h"
 #include "server/forwarding/protocol.h"
-#include "server/subscription_registry.h"
+#include "server/session.h"
 #include "shard/receipt.h"
 #include "shard/reply_gate.h"
 
 namespace keelkv::server {
 
-class ClientExecutor;
 class PrimaryStream;
-struct ScriptReads;
 
-class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyGate::Consumer {
+class ForwardedClient final : public Session,
+                              private shard::ReceiptSource,
+                              private shard::ReplyGate::Consumer {
  public:
   ForwardedClient(PrimaryStream& stream, SessionIndex index);
-  ForwardedClient(const ForwardedClient&) = delete;
-  ForwardedClient& operator=(const ForwardedClient&) = delete;
-  ~ForwardedClient() override;
 
   // --- For the stream ---
 
   // Returns false if the item violates the protocol.
   bool handle_item(const Item& item);
-  void wake();
   void apply_users();
   // The term has ended. Sends every reply whose outcome is known, whatever the link has queued.
   void send_final_replies();
-  bool is_aborted() const { return is_aborted_; }
+  bool is_aborted() const override { return is_aborted_; }
 
-  // --- For the executor ---
-
-  // Once this is true, nothing more of this client may enter the log.
-  bool is_cancelled() const;
-  PrimaryStream& get_stream() const { return stream_; }
-  const MoveCheck& get_move_check() const { return move_check_; }
-  // See ClientExecutor::is_leaving().
-  bool is_leaving() const { return has_input_ended_ || is_cancelled(); }
-  bool can_execute() const;
-  // Returns true after consuming UNWATCH, MULTI or a command of a block. The gateway has checked
-  // and answered those, and EXEC checks the permissions again.
-  bool take_framing(const commands::CommandSpec& spec, commands::Arguments arguments);
-  // Takes the published messages of the running request out of the port's outbox.
-  void take_messages(const shard::Dependency& dependency);
-  // The running request is a write that has failed.
-  void record_failed_write() { failed_end_sequence_ = executing_sequence_ + 1; }
-  // Returns whether the gateway would drop the messages of the running request.
-  bool follows_failed_write() const {
+  // Session
+  bool is_closing() const override { return has_input_ended_ || is_cancelled(); }
+  bool try_reroute_request(shard::Admission admission) override;
+  bool follows_failed_write() const override {
     return acknowledged_end_sequence_ < failed_end_sequence_ ||
            sequences_behind_failed_write_.contains(executing_sequence_);
   }
-  // The running request has made `reads` in the state of `lsn`.
-  void send_script_reads(const ScriptReads& reads, Lsn lsn);
-  // The running request has written its `reply`.
-  void finish_request(const commands::CommandSpec* spec, std::string_view reply);
-  // Sends the replies that may leave. Call it after each turn and each wakeup.
-  void send_replies();
-  // Disconnects the client.
-  void abort();
-  // See PrimaryStream::try_close_for_failover().
-  bool try_close_for_failover();
-  void free_empty_buffers() { unlogged_replies_.free_if_empty(); }
-  std::size_t get_buffered_bytes() const { return backlog_bytes_ + unlogged_replies_.size(); }
-
-  // shard::ReceiptSource
-  void write_receipt(std::string_view reply, std::string& output) override;
+  Failure make_publisher_failure() const override {
+    return {Outcome::kBehindFailedWrite, std::string(kPublisherRefusalError)};
+  }
+  void claim_messages(const shard::Dependency& dependency) override;
+  void report_script_reads(const ScriptReads& reads) override;
+  std::shared_ptr<const void> find_write_permit() const override;
+  void finish_request(std::size_t reply_begin) override;
+  void handle_wakeup() override;
+  bool can_execute() const override;
+  bool execute_request(ClientRequest& request, MonotonicTime& now) override;
+  void reject_input() override { abort(); }
+  void finish_turn(bool is_input_exhausted) override;
+  void free_empty_buffers() override;
 
  private:
   // This item waits for room on the link.
@@ -84,13 +64,42 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
     std::size_t sent_bytes = 0;
   };
 
+  // Session
+  MoveCheck make_move_check() const override { return move_check_; }
+  bool waits_for_client() const override;
+  BufferAccount::Progress measure_progress() const override { return {0, get_input().get_size()}; }
+  void disconnect_at_limit() override { abort(); }
+
+  // shard::ReplyGate::Owner
+  void write_failed_reply(const shard::FailedReply& reply, std::string& output) override;
+
+  // shard::ReceiptSource
+  void write_receipt(std::string_view reply, std::string& output) override;
+
   // shard::ReplyGate::Consumer
   void consume_reply(std::string_view reply, Lsn uncommitted_lsn, std::string* storage) override;
   void consume_ungated_replies(std::string_view replies) override;
   bool try_offer(Lsn lsn) override;
 
+  // Once this is true, nothing more of this client may enter the log.
+  bool is_cancelled() const;
+  bool has_credit() const;
+  // Disconnects the client.
+  void abort();
   bool apply_state(const Item& item);
   bool apply_details(const Item& item);
+  void handle_unblock(const Item& item);
+  Dispatch dispatch_request(ClientRequest& request);
+  void prepare_tracking();
+  // Returns true after consuming UNWATCH, MULTI or a command of a block. The gateway has checked
+  // and answered those, and EXEC checks the permissions again.
+  bool take_framing(const ClientRequest& request);
+  void record_failure(const Failure& failure);
+  void keep_unlogged_reply(SequenceNumber sequence, std::string_view reply);
+  // Sends the replies that may leave. Call it after each turn and each wakeup.
+  void send_replies();
+  void report_blocking();
+  void account_buffers();
   // Returns the total of the shard's expired keys and fields, unless another thread has the shard.
   std::optional<std::uint64_t> find_expiry_count() const;
   std::size_t get_max_logged_reply_bytes() const;
@@ -105,6 +114,8 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   bool is_aborted_ = false;
   bool has_input_ended_ = false;
   bool reports_expiry_ = false;
+  bool reports_failures_ = false;
+  bool is_writing_block_ = false;  // The current EXEC has a command that may write.
   std::optional<std::uint64_t> initial_expiry_count_;  // This is from the start of the request.
   SequenceNumber executing_sequence_ = 0;
   SequenceNumber next_reply_sequence_ = 0;
@@ -126,10 +137,10 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   std::list<QueuedItem> backlog_;
   std::size_t backlog_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
+  std::map<SequenceNumber, Failure> failures_;  // These describe replies that have yet to leave.
   MoveCheck move_check_;
   std::string user_name_;
   std::uint64_t user_id_ = 0;
-  std::unique_ptr<ClientExecutor> executor_;
 };
 
 }  // namespace keelkv::server

@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "base/threshold.h"
-#include "server/executor/client_tracker.h"
+#include "server/connection/client_tracker.h"
 #include "server/executor/port_executor.h"
 #include "server/forwarding/gateway_client.h"
 

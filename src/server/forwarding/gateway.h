@@ -65,6 +65,7 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   // Only an active stream carries requests.
   bool is_active() const { return state_ == State::kActive; }
+  // Returns whether the stream's primary supports ClusterVersion::k4, and so reports failures.
   bool has_version_4_primary() const { return has_version_4_primary_; }
   // Returns whether the clients wait for a stream because of a failure or a change of primary.
   bool is_interrupted() const { return is_interrupted_; }
@@ -142,8 +143,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   PortExecutor& port_;
   State state_ = State::kClosed;
-  bool is_interrupted_ = false;
   bool has_version_4_primary_ = false;
+  bool is_interrupted_ = false;
   std::uint64_t open_count_ = 0;
   Link* link_ = nullptr;
   StreamNumber stream_number_ = 0;

@@ -2,11 +2,12 @@
 
 #include "base/codec.h"
 #include "base/injection.h"
-#include "server/executor/client_executor.h"
+#include "server/connection/client_connection.h"
 #include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/read_repeater.h"
 #include "server/forwarding/split_block.h"
+#include "server/forwarding/untyped_reply.h"
 
 namespace keelkv::server {
 
@@ -43,7 +44,7 @@ bool must_split(const CommandQueue& queue) {
 
 }  // namespace
 
-GatewayClient::GatewayClient(Gateway& gateway, ClientExecutor& client)
+GatewayClient::GatewayClient(Gateway& gateway, ClientConnection& client)
     : gateway_(gateway), client_(client) {
   std::tie(index_, first_sequence_) = gateway_.add_client(*this);
   initial_sequence_ = first_sequence_;
@@ -70,11 +71,12 @@ ClientTracker* GatewayClient::find_tracker(SequenceNumber sequence) const {
 
 bool GatewayClient::must_wait(const CommandSpec& spec) {
   const CommandQueue* const queue = client_.find_command_queue();
-  const bool keeps_order = spec.has_flag(kExecutesQueue) && queue != nullptr
-                               ? client_.needs_keyspace(*queue) && !must_split(*queue)
-                               : is_forwarded(spec) || is_transaction_command(spec) ||
-                                     (queue != nullptr && !spec.has_flag(kNotQueued)) ||
-                                     spec.name == "ping" || spec.name == "client|caching";
+  const bool keeps_order =
+      spec.has_flag(kExecutesQueue) && queue != nullptr
+          ? client_.get_executor().needs_keyspace(*queue) && !must_split(*queue)
+          : is_forwarded(spec) || is_transaction_command(spec) ||
+                (queue != nullptr && !spec.has_flag(kNotQueued)) || spec.name == "ping" ||
+                spec.name == "client|caching";
   if (keeps_order) [[likely]] {
     return requests_.size() >= gateway_.get_max_request_count() ||
            request_bytes_.size() + local_replies_.size() >= kMaxForwardedRequestBytes;
@@ -93,15 +95,21 @@ bool GatewayClient::try_set_move_check(const MoveCheck& check) {
   return true;
 }
 
-bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
-                                std::optional<Slot> slot, std::string_view request_bytes) {
-  if (!is_forwarded(spec)) return spec.has_flag(kExecutesQueue) && try_forward_block();
+bool GatewayClient::accepts_request(const CommandSpec& spec) {
+  if (!is_forwarded(spec)) return spec.has_flag(kExecutesQueue) && accepts_block();
   if (client_.is_read_only() && may_read_locally(spec)) [[unlikely]] {
     client_.get_port_executor().refresh_shard_time();
     return false;
   }
+  return true;
+}
+
+Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
+  const auto& [spec_pointer, arguments, first_key, request_bytes, slot] = client_request;
+  const CommandSpec& spec = *spec_pointer;
+  if (spec.has_flag(kExecutesQueue)) return submit_block();
   Request* const request = add_request(spec.flags, slot);
-  if (request == nullptr) return true;
+  if (request == nullptr) return Dispatch::kRefused;
   request->is_repeatable_read = is_repeatable_read(spec);
   request->has_tracked_script = is_tracked_script(spec);
   if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
@@ -109,15 +117,14 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
     request->is_timed_pop = is_timed_pop(spec, arguments);
     request->slot = *slot;
     if (std::exchange(last_blocking_sequence_, get_next_sequence() - 1) < first_sequence_)
-      timeout_start_time_ = blocking_start_time_ = client_.read_clock();
+      timeout_start_time_ = blocking_start_time_ = client_.get_port_executor().read_clock();
     if (UnresolvedRead::has_unresolved_id(spec, arguments)) {
       unresolved_reads_.try_emplace(get_next_sequence() - 1, spec, arguments,
                                     client_.get_port_executor().find_shard(),
                                     gateway_.get_open_count());
     }
   }
-  request_bytes.empty() ? append_command(*request, arguments)
-                        : append_request_bytes(*request, request_bytes);
+  append_request_bytes(*request, request_bytes);
   if (spec.handler != nullptr && is_transaction_command(spec)) [[unlikely]] {
     is_primary_watching_ = true;
     for (const std::string_view key :
@@ -125,7 +132,7 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
       client_.get_watches().add_key(key, /*key_exists=*/false);
     }
   }
-  return true;
+  return Dispatch::kForwarded;
 }
 
 // IDEMPOTENT may wrap a script.
@@ -145,22 +152,28 @@ bool GatewayClient::may_read_locally(const CommandSpec& spec) {
           reach_injection_point("bug_read_before_released_write"));
 }
 
-bool GatewayClient::try_forward_block() {
+bool GatewayClient::accepts_block() const {
   const CommandQueue* const queue = client_.find_command_queue();
   if (queue == nullptr || queue->has_rejected_command || queue->has_several_slots ||
-      !client_.needs_keyspace(*queue)) {
+      !client_.get_executor().needs_keyspace(*queue)) {
     return false;
   }
-  const bool is_split = must_split(*queue);
   // EXEC refuses a misplaced token, which would seem to be the first command on the primary.
   const auto is_token = [](const QueuedCommand& queued) {
     return queued.spec->has_flag(kHasToken);
   };
-  if (is_split && std::ranges::any_of(std::span(queue->commands).subspan(1), is_token))
-    return false;
-  if (const auto error =
-          is_split ? check_block_permissions(client_, queue->commands) : std::nullopt) {
-    client_.get_reply().write_error(*error);
+  return !must_split(*queue) ||
+         std::ranges::none_of(std::span(queue->commands).subspan(1), is_token);
+}
+
+Dispatch GatewayClient::submit_block() {
+  const CommandQueue* const queue = client_.find_command_queue();
+  const bool is_split = must_split(*queue);
+  Dispatch dispatch = Dispatch::kRefused;
+  if (const auto error = is_split ? check_block_permissions(
+                                        client_.get_executor().get_environment(), queue->commands)
+                                  : std::nullopt) {
+    client_.write_failure(make_rejection(*error));
   } else if (Request* request = add_request(queue->flags, queue->slot)) {
     request->may_report_conflict = request->follows_watch && (queue->flags & kHasToken) == 0;
     append_request_bytes(*request, kMultiRequest);
@@ -171,25 +184,25 @@ bool GatewayClient::try_forward_block() {
     }
     append_request_bytes(*request, kExecRequest);
     is_primary_watching_ = false;
+    dispatch = Dispatch::kForwarded;
     if (is_split) {
       split_block_ = std::make_unique<SplitBlock>(client_.take_command_queue());
       request->is_muted = true;
       client_.delegate_request();
     }
   }
-  client_.set_command_queue(nullptr);
-  client_.get_watches().clear();
-  return true;
+  client_.discard_block();
+  return dispatch;
 }
 
 GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::optional<Slot> slot) {
   const Router& router = client_.get_router();
   if (!router.may_forward(slot, client_.get_view())) [[unlikely]] {
-    client_.get_reply().write_error(client_.describe_redirection(slot));
+    client_.write_failure(client_.make_redirection(slot));
     return nullptr;
   }
   if (!gateway_.is_active() && !gateway_.try_wait_for_stream()) [[unlikely]] {
-    client_.get_reply().write_error(describe_failure());
+    client_.write_failure(make_lost_contact_failure());
     return nullptr;
   }
   ++gateway_.get_statistics().request_count;
@@ -280,7 +293,7 @@ void GatewayClient::flush(bool is_output_full) {
     send_requests(byte_count);
   }
   if (credited_reply_bytes_ - reported_reply_bytes_ >= kReplyWindowBytes / 4) send_requests(0);
-  if (has_sent_request() && client_.is_leaving()) [[unlikely]] {
+  if (has_sent_request() && client_.is_closing()) [[unlikely]] {
     report_end_of_input();
   }
   if (blocked_sequence_ == first_sequence_) [[unlikely]] {
@@ -301,7 +314,7 @@ void GatewayClient::redirect_blocked_request() {
   const Request& request = requests_[0];
   if (request.may_block && !router.is_gateway(client_.get_view()) &&
       !router.may_forward(request.slot, client_.get_view())) {
-    unblock(router.describe_refusal(request.slot, client_.get_view()));
+    unblock(router.make_refusal(request.slot, client_.get_view()));
   }
 }
 
@@ -328,7 +341,9 @@ void GatewayClient::send_state() {
   const bool needs_expiry = tracker != nullptr && tracker->get_options().ignores_own_writes &&
                             client_.get_port_executor().get_role() != shard::Role::kPrimary;
   std::uint64_t flags = needs_expiry ? kNeedsExpiry : 0;
-  if (client_.find_script_reads() != nullptr) flags |= kNeedsScriptReads;
+  if (client_.get_executor().get_environment().find_script_reads() != nullptr)
+    flags |= kNeedsScriptReads;
+  if (gateway_.has_version_4_primary()) flags |= kNeedsFailures;
   gateway_.send_item({ItemType::kSessionState, index_, first_sequence_, flags, encode(*state_)});
   if (gateway_.has_version_4_primary()) {
     gateway_.send_item({ItemType::kSessionDetails, index_, first_sequence_, 0,
@@ -351,17 +366,21 @@ void GatewayClient::send_requests(std::size_t byte_count) {
   sent_request_bytes_ += byte_count;
 }
 
-void GatewayClient::unblock(std::string_view error) {
+void GatewayClient::unblock(std::optional<Failure> failure) {
   // The primary would continue with the later requests of a client that has left.
   if (is_abandoned()) return;
   unblocked_sequence_ = first_sequence_;
-  unblock_error_ = error;
+  unblock_failure_ = std::move(failure);
   send_unblock();
 }
 
 void GatewayClient::send_unblock() {
-  gateway_.send_item(
-      {ItemType::kUnblock, index_, std::exchange(blocked_sequence_, 0), 0, unblock_error_});
+  Item item{ItemType::kUnblock, index_, std::exchange(blocked_sequence_, 0)};
+  if (unblock_failure_) {
+    item.value = std::to_underlying(unblock_failure_->outcome);
+    item.payload = unblock_failure_->error;
+  }
+  gateway_.send_item(item);
 }
 
 // --- Replies from the stream ---
@@ -392,6 +411,12 @@ bool GatewayClient::handle_item(const Item& item) {
       return handle_reply_part(item.payload, item.value);
     case ItemType::kBlocked:
       handle_blocking(item);
+      return true;
+    case ItemType::kFailure:
+    case ItemType::kBlockFailure:
+      store_failure(item.sequence, Failure{.outcome = static_cast<Outcome>(item.value),
+                                           .error = std::string(item.payload),
+                                           .discards_block = item.type == ItemType::kBlockFailure});
       return true;
     case ItemType::kMessages: {
       Result<std::vector<Message>> messages = decode<std::vector<Message>>(item.payload);
@@ -478,14 +503,14 @@ void GatewayClient::deduct_elapsed_time() {
   replace_request(first_sequence_ + index, command->insert(0, prefix));
 }
 
-std::string GatewayClient::make_late_pop_reply(std::string_view reply) const {
+std::string GatewayClient::make_late_pop_reply(std::string_view reply, bool is_retried) const {
   std::string late_reply;
   resp::ReplyWriter writer(late_reply, client_.get_reply().get_protocol());
   if (requests_[0].is_probe && reply == ":0\r\n") {
     writer.write_null_array();
-  } else if (is_retried_refusal(reply)
-                 ? client_.read_clock() - blocking_start_time_ >= kMaxRedirectedPopDelay
-                 : requests_[0].is_probe) {
+  } else if (is_retried ? client_.get_port_executor().read_clock() - blocking_start_time_ >=
+                              kMaxRedirectedPopDelay
+                        : requests_[0].is_probe) {
     writer.write_error(kInterruptedPopError);
   }
   return late_reply;
@@ -508,6 +533,9 @@ void GatewayClient::handle_reply(const Item& item) {
   if (is_discarding_reply_) [[unlikely]] {
     is_discarding_reply_ = false;
     payload = kReplyTooLargeError;
+  }
+  if (!gateway_.has_version_4_primary() && partial_reply_bytes_ == 0) [[unlikely]] {
+    store_failure(item.sequence, guess_failure(payload));
   }
   if (received_bytes_.empty() && item.value <= gateway_.get_durable_lsn()) {
     if (item.value > gateway_.get_commit_lsn()) ++gateway_.get_statistics().early_reply_count;
@@ -578,21 +606,30 @@ void GatewayClient::release_durable_replies() {
   }
 }
 
+void GatewayClient::store_failure(SequenceNumber sequence, std::optional<Failure> failure) {
+  if (failure) failures_.insert_or_assign(sequence, *std::move(failure));
+}
+
 void GatewayClient::answer_first_request(std::string_view reply, std::size_t moved_bytes) {
   const Request& request = requests_[0];
   bool has_unknown_writes = false;
+  bool is_retried = false;
   std::string refusal;
   if (reply.starts_with('-')) [[unlikely]] {
-    if (request.follows_failed_write && is_publisher_refusal(reply)) {
-      resp::ReplyWriter(refusal).write_error(client_.describe_publisher_refusal());
-      reply = refusal;
-    } else if (request.may_write && client_.record_write_error(reply)) {
-      forbid_messages_of_later_requests();
-    }
-    if (request.may_report_conflict && is_retried_refusal(reply)) {
-      refusal.clear();
-      resp::ReplyWriter(refusal, client_.get_reply().get_protocol()).write_null_array();
-      reply = refusal;
+    if (auto node = failures_.extract(first_sequence_)) {
+      Failure& failure = node.mapped();
+      if (request.follows_failed_write && failure.outcome == Outcome::kBehindFailedWrite) {
+        failure = client_.make_publisher_failure();
+        reply = refusal = failure.encode_reply();
+      } else if (request.may_write && client_.record_write_failure(failure)) {
+        forbid_messages_of_later_requests();
+      }
+      is_retried = failure.is_retried();
+      if (request.may_report_conflict && is_retried) {
+        refusal.clear();
+        resp::ReplyWriter(refusal, client_.get_reply().get_protocol()).write_null_array();
+        reply = refusal;
+      }
     }
   } else if (request.has_tracked_script && !gateway_.is_active()) [[unlikely]] {
     // The log does not tell which keys the script has used.
@@ -600,7 +637,7 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
     client_.find_tracker()->send_invalidation(std::nullopt);
   }
   if (request.is_timed_pop) [[unlikely]] {
-    if (std::string late_reply = make_late_pop_reply(reply); !late_reply.empty())
+    if (std::string late_reply = make_late_pop_reply(reply, is_retried); !late_reply.empty())
       reply = refusal = std::move(late_reply);
   }
   if (ClientTracker* tracker = client_.find_tracker()) [[unlikely]] {
@@ -631,7 +668,7 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
   }
   if (request.may_block) [[unlikely]] {
     unresolved_reads_.erase(first_sequence_);
-    timeout_start_time_ = blocking_start_time_ = client_.read_clock();
+    timeout_start_time_ = blocking_start_time_ = client_.get_port_executor().read_clock();
   }
   sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
   request_bytes_.remove_prefix(request.byte_count);
@@ -701,18 +738,19 @@ void GatewayClient::answer_logged_requests(SequenceNumber end_sequence,
         entry != recovered_replies_.end()) {
       reach_injection_point("gateway_reply_recovered");
       ++gateway_.get_statistics().recovered_reply_count;
+      store_failure(first_sequence_, guess_failure(entry->second));
       answer_first_request(entry->second);
       continue;
     }
     const Request& request = requests_[0];
     const bool is_uncertain =
         request.has_record || (request.may_write && first_sequence_ < uncertain_end_sequence);
-    const std::string reply = is_uncertain ? std::string(shard::kUncertainReply)
-                                           : fmt::format("-{}\r\n", describe_failure());
+    const Failure failure = is_uncertain ? make_uncertainty() : make_lost_contact_failure();
     ++gateway_.get_statistics().failed_request_count;
-    client_.get_port_executor().get_statistics().record_error(std::string_view(reply).substr(1));
+    client_.get_port_executor().get_statistics().record_error(failure.error);
+    store_failure(first_sequence_, failure);
     messages_.erase(first_sequence_);
-    answer_first_request(reply);
+    answer_first_request(failure.encode_reply());
   }
 }
 
@@ -729,6 +767,7 @@ void GatewayClient::handle_stream_end() {
   announced_reply_bytes_ = withheld_sequence_ = 0;
   must_send_state_ = true;
   received_bytes_.clear();
+  failures_.clear();
   received_reply_count_ = partial_reply_bytes_ = sent_request_bytes_ = blocked_sequence_ = 0;
   total_reply_bytes_ = credited_reply_bytes_ = reported_reply_bytes_ = 0;
   answer_logged_requests(std::max(logged_end_sequence_, skipped_end_sequence_),
@@ -746,7 +785,7 @@ void GatewayClient::handle_stream_start() {
   }
   resolve_interrupted_read();
   deduct_elapsed_time();
-  if (client_.is_leaving()) withhold_blocking_request();
+  if (client_.is_closing()) withhold_blocking_request();
   first_unsent_sequence_ = first_sequence_;
   messages_.clear();
   if (has_unanswered_request()) wake();
@@ -769,12 +808,12 @@ void GatewayClient::fail_requests() {
                                                   : first_unsent_sequence_);
 }
 
-std::string GatewayClient::describe_failure() const {
+Failure GatewayClient::make_lost_contact_failure() const {
   const shard::Shard* const shard = client_.get_port_executor().find_shard();
-  if (shard == nullptr) return "CLUSTERDOWN This port has no shard; nothing was executed";
-  return fmt::format(
-      "CLUSTERDOWN This node has lost contact with the primary of shard {}; nothing was executed",
-      shard->get_id());
+  if (shard == nullptr) return make_unavailability("This port has no shard; nothing was executed");
+  return make_unavailability(
+      fmt::format("This node has lost contact with the primary of shard {}; nothing was executed",
+                  shard->get_id()));
 }
 
 }  // namespace keelkv::server

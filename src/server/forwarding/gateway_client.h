@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "server/executor/command_queue.h"
+#include "server/executor/failure.h"
+#include "server/executor/shard_channel.h"
 #include "server/forwarding/fifo_buffer.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/protocol.h"
@@ -18,16 +20,16 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class ClientConnection;
 class ClientTracker;
 class SplitBlock;
 
-class GatewayClient {
+class GatewayClient final : public ShardChannel {
  public:
-  GatewayClient(Gateway& gateway, ClientExecutor& client);
+  GatewayClient(Gateway& gateway, ClientConnection& client);
   GatewayClient(const GatewayClient&) = delete;
   GatewayClient& operator=(const GatewayClient&) = delete;
-  ~GatewayClient();
+  ~GatewayClient() override;
 
   // --- For the executor ---
 
@@ -49,10 +51,10 @@ class GatewayClient {
     return link_wait_sequence_ == get_next_sequence() ||
            (max_count < kMaxForwardedRequestCount && requests_.size() >= max_count);
   }
-  // Forwards or refuses a request outside MULTI, or an EXEC. Returns false if it must execute here
-  // instead. `request_bytes` is its encoding, or empty.
-  bool try_forward(const commands::CommandSpec& spec, commands::Arguments arguments,
-                   std::optional<Slot> slot, std::string_view request_bytes);
+  // Returns whether a request outside MULTI, or an EXEC, belongs on the primary.
+  bool accepts_request(const commands::CommandSpec& spec);
+  // ShardChannel
+  Dispatch submit_request(const ClientRequest& request) override;
   // Makes the primary apply `check` to the next request. Returns false if that must wait, because
   // the unanswered requests have another.
   bool try_set_move_check(const MoveCheck& check);
@@ -76,8 +78,8 @@ class GatewayClient {
   // Returns whether it is certain that the oldest will take no element, because the client is
   // leaving.
   bool is_abandoned() const { return withheld_sequence_ == first_sequence_; }
-  // See ClientExecutor::unblock(). Precondition: is_blocked().
-  void unblock(std::string_view error);
+  // See ShardExecutor::unblock(). Precondition: is_blocked().
+  void unblock(std::optional<Failure> failure);
   // Also acknowledges the last replies, which the primary keeps until then.
   void free_empty_buffers();
   std::size_t get_buffered_bytes() const {
@@ -127,7 +129,7 @@ class GatewayClient {
     bool is_repeatable_read = false;
     bool is_muted = false;
     bool follows_watch = false;
-    bool may_report_conflict = false;  // See RequestLifecycle::may_report_conflict().
+    bool may_report_conflict = false;  // See ResendGuard::may_report_conflict().
     bool follows_failed_write = false;
     bool has_record = false;
     bool has_tracked_script = false;
@@ -143,7 +145,8 @@ class GatewayClient {
 
   SequenceNumber get_next_sequence() const { return first_sequence_ + requests_.size(); }
   bool may_read_locally(const commands::CommandSpec& spec);
-  bool try_forward_block();
+  bool accepts_block() const;
+  Dispatch submit_block();
   void finish_split_block();
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
   Request* add_request(std::uint32_t flags, std::optional<Slot> slot);
@@ -168,21 +171,23 @@ class GatewayClient {
   void resolve_interrupted_read();
   void deduct_elapsed_time();
   // Returns the reply that replaces `reply` to the oldest request, a timed pop, or an empty one.
-  std::string make_late_pop_reply(std::string_view reply) const;
+  std::string make_late_pop_reply(std::string_view reply, bool is_retried) const;
   void replace_request(SequenceNumber sequence, std::string_view bytes);
   void handle_reply(const Item& item);
   // Returns false if `following_bytes` violates the protocol.
   bool handle_reply_part(std::string_view part, std::uint64_t following_bytes);
   void move_reply_to_output();
+  // Makes `failure` the outcome of the request `sequence`, unless it is empty.
+  void store_failure(SequenceNumber sequence, std::optional<Failure> failure);
   // The output already ends with `moved_bytes` of the reply.
   void answer_first_request(std::string_view reply, std::size_t moved_bytes = 0);
   void answer_logged_requests(SequenceNumber end_sequence, SequenceNumber uncertain_end_sequence);
   void repeat_reads(SequenceNumber end_sequence, const shard::ReceiptListener::Context& context);
   void store_recovered_reply(SequenceNumber sequence, std::string_view reply);
-  std::string describe_failure() const;
+  Failure make_lost_contact_failure() const;
 
   Gateway& gateway_;
-  ClientExecutor& client_;
+  ClientConnection& client_;
   SessionIndex index_ = 0;
   bool is_known_to_primary_ = false;
   bool must_send_state_ = true;
@@ -210,7 +215,7 @@ class GatewayClient {
   SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
   // These two are from the last unblock(), and apply to each resend of that request too.
   SequenceNumber unblocked_sequence_ = 0;
-  std::string unblock_error_;
+  std::optional<Failure> unblock_failure_;
   int resend_count_ = 0;  // This counts the resends since the oldest request made progress.
 
   // These count the reply bytes of the current stream.
@@ -240,6 +245,7 @@ class GatewayClient {
   std::map<SequenceNumber, std::string> recovered_replies_;
   std::size_t recovered_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
+  std::map<SequenceNumber, Failure> failures_;  // These describe replies that have yet to leave.
   std::map<SequenceNumber, UnresolvedRead> unresolved_reads_;
   PrimaryLoss last_loss_;
   // The requests before this one belong to earlier clients with the same index.

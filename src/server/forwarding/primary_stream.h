@@ -38,8 +38,8 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
 
   PortExecutor& get_port() const { return port_; }
   Lsn get_fence_lsn() const { return fence_.lsn; }
-  // The result expires with this object, which precedes the gateway's next fence.
-  std::weak_ptr<const void> get_lifetime() const { return lifetime_; }
+  // This object owns the result until its destruction, which precedes the gateway's next fence.
+  const std::shared_ptr<const void>& get_lifetime() const { return lifetime_; }
   // Once this is false, no request of the stream may execute.
   bool is_serving() const { return link_ != nullptr && is_in_term(); }
   // Ends the stream and returns true if this primary is about to be replaced. The gateway then

@@ -37,22 +37,20 @@ inline constexpr std::size_t kMaxLoggedReplyBytesOnFullDisks = 256;
 inline constexpr std::string_view kPublisherRefusalError =
     "CLUSTERDOWN The request publishes behind a failed write; nothing was executed";
 
-inline bool is_publisher_refusal(std::string_view error_reply) {
-  return error_reply.substr(1).starts_with(kPublisherRefusalError);
-}
-
 // Each comment names the fields of Item that the type uses. The numbers of the types are released,
 // and a node closes a link on which it receives an unknown one.
 enum class ItemType : std::uint8_t {
   // --- From the gateway ---
   kOpenStream,  // `payload` is a StreamRequest.
   // `payload` is a SessionState, and `sequence` is that of the next request. `value` has the
-  // TrackingFlags.
+  // SessionFlags.
   kSessionState,
   // `payload` continues the session's RESP input. The client has the replies before `sequence`, and
   // `value` is the total size of the replies that no longer count toward the window.
   kRequests,
-  kUnblock,  // Ends the blocked request `sequence`, with the error in `payload` if there is one.
+  // Ends the blocked request `sequence`, with the error in `payload` if there is one. `value` is
+  // the Outcome of that error, or 0 from release 0.4.
+  kUnblock,
 
   // --- From either side ---
   kCloseSession,
@@ -89,10 +87,17 @@ enum class ItemType : std::uint8_t {
 
   // --- From the gateway, to a primary that supports ClusterVersion::k4 ---
   kSessionDetails,  // `payload` is the SessionDetails. This item follows each kSessionState.
+
+  // --- From the primary, to a gateway that has asked for it ---
+  // The following reply to `sequence` is an error with the Outcome `value`, and `payload` is its
+  // Failure::error. A reply without this item has kExecuted or kRejected.
+  kFailure,
+  kBlockFailure,  // This is kFailure with Failure::discards_block.
 };
 
-// Selects the items that a gateway needs for a client's CLIENT TRACKING.
-enum TrackingFlags : std::uint8_t { kNeedsScriptReads = 1, kNeedsExpiry = 2 };
+// Selects optional items. The first two serve CLIENT TRACKING, and the last needs a primary that
+// supports ClusterVersion::k4.
+enum SessionFlags : std::uint8_t { kNeedsScriptReads = 1, kNeedsExpiry = 2, kNeedsFailures = 4 };
 
 // Represents the unit that a link carries. Its encoding is the stream number and these fields, as
 // varints.

@@ -3,7 +3,8 @@
 #include "base/injection.h"
 #include "commands/command_context.h"
 #include "commands/interruption.h"
-#include "server/executor/client_executor.h"
+#include "server/executor/port_executor.h"
+#include "server/executor/shard_channel.h"
 #include "server/forwarding/protocol.h"
 
 namespace keelkv::server {

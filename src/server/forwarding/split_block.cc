@@ -47,7 +47,7 @@ bool SplitBlock::executes_on_primary(const commands::CommandSpec& spec) {
   return !is_connection_command(spec) || spec.has_flag(commands::kNoAuth);
 }
 
-void SplitBlock::execute_connection_commands(ClientExecutor& client) {
+void SplitBlock::execute_connection_commands(Session& client) {
   resp::ReplyWriter& output = client.get_reply();
   std::string_view replies = *primary_reply_;
   resp::ReplyToken header;

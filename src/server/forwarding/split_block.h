@@ -8,7 +8,7 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class Session;
 
 // A MULTI block of a gateway's client that has both data commands and connection commands. The
 // primary executes the former. If it has, the gateway executes the latter and inserts their
@@ -23,7 +23,7 @@ class SplitBlock {
   void set_primary_reply(std::string reply) { primary_reply_ = std::move(reply); }
   bool has_primary_reply() const { return primary_reply_.has_value(); }
   // Writes the reply of EXEC. Precondition: has_primary_reply().
-  void execute_connection_commands(ClientExecutor& client);
+  void execute_connection_commands(Session& client);
 
  private:
   const std::shared_ptr<const CommandQueue> queue_;

@@ -70,7 +70,7 @@ void MemoryMonitor::sample_memory() {
 
   // The workers read this for every request, so it is written only when it changes.
   const std::size_t retained_bytes = compute_retained_buffer_bytes(
-      limit_bytes - std::min(total_bytes, limit_bytes), node_.session_count);
+      limit_bytes - std::min(total_bytes, limit_bytes), node_.buffer_totals.session_count);
   if (retained_bytes != get_retained_buffer_bytes()) retained_buffer_bytes = retained_bytes;
 
   // Ordinary writes do not wait for lent memory, so its holders cannot wait for the workers' ticks.

@@ -13,10 +13,11 @@ from regression.clients.client_helpers import check_reply, get_site_address, sen
 from regression.clients.publishing_script import SETTINGS
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, HealthyCluster, run_main
 
+MEMORY_LIMIT = ["--set", "data_nodes.max_memory=256MiB"]
 # The first shard owns "b", and the second "a".
 FAILING_WRITES = {
     "MOVED": ("SET", "a", 1),
-    "OOM": ("EVAL", "return redis.error_reply('OOM simulated')", 1, "b"),
+    "OOM": ("SETRANGE", "{b}large", 400_000_000, "x"),
 }
 
 
@@ -53,7 +54,7 @@ def count_messages(client, subscriber, channel):
 
 
 def main():
-    with HealthyCluster(2, "--workers", 1, *SETTINGS) as cluster:
+    with HealthyCluster(2, "--workers", 1, *SETTINGS, *MEMORY_LIMIT) as cluster:
         for site in "abc":
             address = get_site_address(cluster, site)
             client, other_client, subscriber = (Connection(address, 30) for _ in range(3))

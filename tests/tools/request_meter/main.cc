@@ -26,12 +26,12 @@ constexpr std::size_t kMaxInlineReplyBytes = 64 * kKiB;
 
 class RequestMeter {
  public:
-  void prepare(TestConnection::Command command) {
+  void prepare(const TestConnection::Command& command) {
     node_.port.settings.commands = {.max_inline_work = SIZE_MAX};
     TestConnection connection(node_.port, ++connection_count_, [](const resp::Reply& reply) {
       KEELKV_CHECK(reply.type != resp::ReplyType::kError, "PREPARE failed: {}", reply.text);
     });
-    connection.send_command(std::move(command));
+    connection.send_command(command);
     node_.run_until_idle();
   }
 
@@ -53,14 +53,15 @@ class RequestMeter {
 
  private:
   std::string execute_and_disconnect(commands::Arguments arguments) {
-    TestConnection connection(node_.port, ++connection_count_, [](const resp::Reply&) {});
-    for (auto& command : std::exchange(queued_commands_, {})) connection.send_command(command);
+    TestConnection client(node_.port, ++connection_count_, [](const resp::Reply&) {});
+    for (auto& command : std::exchange(queued_commands_, {})) client.send_command(command);
     node_.run_worker();
     node_.port.refresh_shard_time();
-    const commands::CommandSpec* spec = connection.get_command_table().resolve_command(arguments);
+    ClientConnection& connection = client.get_connection();
+    ClientRequest request{connection.get_command_table().resolve_command(arguments), arguments};
     CALLGRIND_START_INSTRUMENTATION;
     CALLGRIND_TOGGLE_COLLECT;
-    connection.execute_request(spec, arguments, nullptr, node_.copy.now);
+    connection.execute_request(request, node_.copy.now);
     CALLGRIND_TOGGLE_COLLECT;
     CALLGRIND_DUMP_STATS;
     if (connection.has_pending_request()) return connection.is_blocked() ? "blocked" : "offloaded";

@@ -1,5 +1,3 @@
-#include "server/connection/connection.h"
-
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -7,6 +5,7 @@
 #include <random>
 
 #include "server/connection/balancing_policy.h"
+#include "server/connection/client_socket.h"
 
 namespace keelkv::server {
 namespace {
@@ -81,7 +80,7 @@ class ConnectionTest : public testing::Test, public io::StreamHandler {
   std::array<std::optional<io::EventLoop>, 2> loops_;
   std::vector<ConnectionExchange*> peers_ = {nullptr, nullptr};
   std::array<std::optional<ConnectionExchange>, 2> exchanges_;
-  std::optional<Connection> connection_;
+  std::optional<ClientSocket> connection_;
   io::FileDescriptor client_;
   std::string sent_;
   std::string received_;

@@ -155,7 +155,7 @@ TEST_F(PrimaryStreamTest, DeliberateBugKeepsItAcrossTerms) {
 
 TEST_F(PrimaryStreamTest, RefusesOnlyAUserThatItsConfirmedTableLacks) {
   send_increment("deleted");
-  EXPECT_EQ(node.port.find_client(std::uint64_t{1} << 32)->get_request_state(),
+  EXPECT_EQ(node.port.find_session(std::uint64_t{1} << 32)->get_request_state(),
             RequestState::kAuthorizing);
   exchange_frames();
   EXPECT_THAT(gateway.events.back(), testing::StartsWith("-NOAUTH"));

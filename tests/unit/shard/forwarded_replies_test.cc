@@ -41,8 +41,8 @@ class ForwardedRepliesTest : public testing::Test,
 
  private:
   void handle_gate_wakeup() override {}
-  void write_refusal(std::string& output, std::optional<Slot> /*slot*/) override {
-    output += "REFUSED";
+  void write_failed_reply(const FailedReply& reply, std::string& output) override {
+    output += reply.is_uncertain ? fmt::format("-{}\r\n", kUncertainError) : "REFUSED";
   }
   void consume_reply(std::string_view reply, Lsn uncommitted_lsn,
                      std::string* /*storage*/) override {

@@ -215,7 +215,7 @@ class TestClient final : private ReplyGate::Owner {
     });
   }
 
-  Admission run(const Request& request,
+  Admission run(const Operation& request,
                 const std::function<std::string(store::Transaction&)>& command) {
     shard_.refresh_time();
     const Admission admission = shard_.admit(gate_, request);
@@ -239,8 +239,8 @@ class TestClient final : private ReplyGate::Owner {
 
  private:
   void handle_gate_wakeup() override { was_woken = true; }
-  void write_refusal(std::string& output, std::optional<Slot> /*slot*/) override {
-    output += "REFUSED ";
+  void write_failed_reply(const FailedReply& reply, std::string& output) override {
+    output += reply.is_uncertain ? fmt::format("-{}\r\n", kUncertainError) : "REFUSED ";
   }
 
   Shard& shard_;

@@ -12,7 +12,7 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class ClientConnection;
 class TrackingRegistry;
 
 struct TrackingOptions {
@@ -28,7 +28,7 @@ struct TrackingOptions {
 
 class ClientTracker {
  public:
-  ClientTracker(ClientExecutor& client, TrackingOptions options);
+  ClientTracker(ClientConnection& client, TrackingOptions options);
   ClientTracker(const ClientTracker&) = delete;
   ClientTracker& operator=(const ClientTracker&) = delete;
   ~ClientTracker();
@@ -83,7 +83,7 @@ class ClientTracker {
   bool may_run(const commands::CommandSpec& spec, commands::Arguments arguments) const;
   void send_behind_replies(std::string_view message);
 
-  ClientExecutor& client_;
+  ClientConnection& client_;
   TrackingRegistry& registry_;
   TrackingOptions options_;
   const std::uint64_t id_;

@@ -1,8 +1,8 @@
-#include "server/executor/client_tracker.h"
+#include "server/connection/client_tracker.h"
 
 #include "base/injection.h"
 #include "commands/command_error.h"
-#include "server/executor/client_executor.h"
+#include "server/connection/client_connection.h"
 
 namespace keelkv::server {
 
@@ -32,14 +32,14 @@ std::pair<const CommandSpec*, Arguments> unwrap_command(const commands::CommandT
   return {};
 }
 
-std::size_t count_forwarded_requests(const ClientExecutor& client) {
+std::size_t count_forwarded_requests(const ClientConnection& client) {
   const GatewayClient* const gateway = client.find_gateway_client();
   return gateway == nullptr ? 0 : gateway->get_unanswered_count();
 }
 
 }  // namespace
 
-ClientTracker::ClientTracker(ClientExecutor& client, TrackingOptions options)
+ClientTracker::ClientTracker(ClientConnection& client, TrackingOptions options)
     : client_(client),
       registry_(client.get_port_executor().get_tracking()),
       options_(std::move(options)),
@@ -202,9 +202,9 @@ void ClientTracker::send_invalidation(std::optional<std::span<const std::string_
 
 std::string ClientTracker::route_invalidation(
     std::optional<std::span<const std::string_view>> keys) {
-  ClientExecutor* const receiver =
+  ClientConnection* const receiver =
       options_.redirect_id == 0 ? &client_
-                                : client_.get_port_executor().find_client(options_.redirect_id);
+                                : client_.get_port_executor().find_connection(options_.redirect_id);
   std::string message;
   resp::ReplyWriter writer(message, (receiver ? *receiver : client_).get_reply().get_protocol());
   if (receiver == nullptr) {

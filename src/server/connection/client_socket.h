@@ -1,28 +1,31 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
 #include "base/types.h"
 #include "io/stream.h"
+#include "server/connection/client_transport.h"
 #include "server/connection/connection_exchange.h"
 
 namespace keelkv::server {
 
-// Represents the socket of a session. A busy worker lends it to another, which makes the system
-// calls and forwards the bytes. Only small requests and replies take that path: flow control,
-// closing and large transfers first bring the socket back. The handler notices none of this.
-class Connection {
+// Represents the socket of a ClientConnection. A busy worker lends it to another, which makes the
+// system calls and forwards the bytes. Only small requests and replies take that path: flow
+// control, closing and large transfers first bring the socket back. The handler notices none of
+// this.
+class ClientSocket final : public ClientTransport {
  public:
   // A lent socket is brought back after this much output without input.
   static constexpr std::size_t kMaxLentOutputBytes = 128 * kKiB;
 
   // `id` is unique in the process. `handler` must consume all the input that it is given.
-  Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
-             io::StreamHandler& handler, const io::StreamOptions& options);
-  Connection(const Connection&) = delete;
-  Connection& operator=(const Connection&) = delete;
-  ~Connection();
+  ClientSocket(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
+               io::StreamHandler& handler, const io::StreamOptions& options);
+  ClientSocket(const ClientSocket&) = delete;
+  ClientSocket& operator=(const ClientSocket&) = delete;
+  ~ClientSocket() override;
 
   // Calls `write(std::string&)`, which appends to the string, and returns the size of its output.
   template <typename Write>
@@ -40,23 +43,32 @@ class Connection {
     return byte_count;
   }
 
-  // Excludes the bounded output that the I/O worker holds.
-  std::size_t get_queued_bytes() const {
+  // ClientTransport
+  std::size_t send_replies(shard::ReplyGate& gate) override {
+    return append_output([&gate](std::string& output) { gate.release_replies(output); });
+  }
+  // This excludes the bounded output that the I/O worker holds.
+  std::size_t get_queued_bytes() const override {
     return stream_ ? stream_->get_queued_bytes() : returning_output_.size();
   }
-  std::uint64_t get_total_sent_bytes() const { return total_output_bytes_ - get_queued_bytes(); }
-  std::optional<MonotonicTime> find_last_send_time() const {
+  std::uint64_t get_total_sent_bytes() const override {
+    return total_output_bytes_ - get_queued_bytes();
+  }
+  std::optional<MonotonicTime> find_last_send_time() const override {
     return stream_ ? std::optional(stream_->get_last_send_time()) : std::nullopt;
   }
-
-  // As in io::Stream, except that append_output() may cancel a drain notification.
-  void request_drain_notification();
-  void set_input_paused(bool is_paused) {
+  void request_drain_notification() override;
+  void set_input_paused(bool is_paused) override {
     if (std::exchange(is_input_paused_, is_paused) != is_paused) apply_requests();
   }
-  void close_after_flush();
-  void free_empty_buffers() {
+  void close_after_flush() override;
+  void free_empty_buffers() override {
     if (stream_) stream_->free_empty_buffers();
+  }
+  void start_timer(Timer timer, Duration delay, std::function<void()> action) override;
+  std::unique_ptr<InputMemoryWait> start_memory_wait(MemoryBudget& budget,
+                                                     std::function<void()> retry) override {
+    return std::make_unique<InputMemoryWait>(exchange_.loop_, budget, std::move(retry));
   }
 
  private:
@@ -87,6 +99,7 @@ class Connection {
   std::size_t output_bytes_since_input_ = 0;
   std::uint64_t total_output_bytes_ = 0;
   std::string returning_output_;
+  std::array<std::unique_ptr<io::Timer>, std::to_underlying(Timer::kCount)> timers_;
 };
 
 }  // namespace keelkv::server

@@ -1,33 +1,41 @@
-#include "server/connection/connection.h"
+#include "server/connection/client_socket.h"
 
 namespace keelkv::server {
 
 using EventType = ConnectionExchange::EventType;
 
-Connection::Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
-                       io::StreamHandler& handler, const io::StreamOptions& options)
+ClientSocket::ClientSocket(ConnectionExchange& exchange, std::uint64_t id,
+                           io::FileDescriptor socket, io::StreamHandler& handler,
+                           const io::StreamOptions& options)
     : exchange_(exchange), id_(id), handler_(handler) {
   stream_.emplace(exchange.loop_, std::move(socket), handler, options);
 }
 
-Connection::~Connection() {
+ClientSocket::~ClientSocket() {
   if (stream_) return;
   exchange_.lent_connections_.erase(id_);
   exchange_.send_event(io_worker_index_, {.type = EventType::kDestroy, .connection_id = id_});
 }
 
-void Connection::request_drain_notification() {
+void ClientSocket::request_drain_notification() {
   needs_drain_ = true;
   apply_requests();
 }
 
-void Connection::close_after_flush() {
+void ClientSocket::close_after_flush() {
   needs_close_ = true;
   apply_requests();
 }
 
+void ClientSocket::start_timer(Timer timer, Duration delay, std::function<void()> action) {
+  std::unique_ptr<io::Timer>& entry = timers_[std::to_underlying(timer)];
+  if (entry && entry->is_running()) return;
+  entry = std::make_unique<io::Timer>(exchange_.loop_, std::move(action));
+  entry->start_after(delay);
+}
+
 // While the socket is in transit, adopt_socket() applies the requests later.
-void Connection::apply_requests() {
+void ClientSocket::apply_requests() {
   if (state_ == State::kLent) reclaim_socket();
   if (state_ != State::kLocal) return;
   is_input_paused_ ? stream_->pause_input() : stream_->resume_input();
@@ -35,7 +43,7 @@ void Connection::apply_requests() {
   if (needs_close_) stream_->close_after_flush();
 }
 
-void Connection::report_activity() {
+void ClientSocket::report_activity() {
   activity_period_ = exchange_.get_activity_period();
   if (state_ != State::kLocal || needs_local_socket() || get_queued_bytes() > kMaxLentOutputBytes) {
     return;
@@ -50,7 +58,7 @@ void Connection::report_activity() {
   });
 }
 
-void Connection::lend_socket(io::ReleasedStream released) {
+void ClientSocket::lend_socket(io::ReleasedStream released) {
   state_ = State::kLent;
   output_bytes_since_input_ = 0;
   exchange_.lent_connections_.emplace(id_, this);
@@ -60,12 +68,12 @@ void Connection::lend_socket(io::ReleasedStream released) {
                         .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
 }
 
-std::string& Connection::get_remote_output() {
+std::string& ClientSocket::get_remote_output() {
   return state_ == State::kLent ? exchange_.get_outgoing_bytes(io_worker_index_)
                                 : returning_output_;
 }
 
-void Connection::forward_output(std::size_t byte_count) {
+void ClientSocket::forward_output(std::size_t byte_count) {
   if (byte_count == 0) return;
   exchange_.send_event(
       io_worker_index_,
@@ -74,18 +82,18 @@ void Connection::forward_output(std::size_t byte_count) {
   if (output_bytes_since_input_ > kMaxLentOutputBytes) reclaim_socket();
 }
 
-void Connection::handle_forwarded_input(std::string_view input) {
+void ClientSocket::handle_forwarded_input(std::string_view input) {
   output_bytes_since_input_ = 0;
   handler_.handle_input(input);
 }
 
-void Connection::reclaim_socket() {
+void ClientSocket::reclaim_socket() {
   if (state_ != State::kLent) return;
   state_ = State::kReturning;
   exchange_.send_event(io_worker_index_, {.type = EventType::kReclaim, .connection_id = id_});
 }
 
-void Connection::adopt_socket(io::ReleasedStream released) {
+void ClientSocket::adopt_socket(io::ReleasedStream released) {
   exchange_.lent_connections_.erase(id_);
   released.unsent_output += std::exchange(returning_output_, {});
   state_ = State::kLocal;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "server/memory/input_memory_wait.h"
+#include "shard/reply_gate.h"
+
+namespace keelkv::server {
+
+// Performs the I/O of one ClientConnection, to which it reports as to an io::StreamHandler. The
+// server has a ClientSocket, and the simulator a buffer.
+class ClientTransport {
+ public:
+  enum class Timer : std::uint8_t { kOutputStall, kFinalTurn, kCount };
+
+  virtual ~ClientTransport() = default;
+
+  // Sends the replies that `gate` releases, and returns their size.
+  virtual std::size_t send_replies(shard::ReplyGate& gate) = 0;
+  virtual std::size_t get_queued_bytes() const = 0;
+  virtual std::uint64_t get_total_sent_bytes() const = 0;
+  // Returns nothing if that time is unknown.
+  virtual std::optional<MonotonicTime> find_last_send_time() const = 0;
+
+  // As in io::Stream, except that send_replies() may cancel a drain notification.
+  virtual void request_drain_notification() = 0;
+  virtual void set_input_paused(bool is_paused) = 0;
+  virtual void close_after_flush() = 0;
+  virtual void free_empty_buffers() = 0;
+
+  // Calls `action` after `delay` unless the transport is destroyed first. Does nothing if `timer`
+  // is already running.
+  virtual void start_timer(Timer timer, Duration delay, std::function<void()> action) = 0;
+  // Returns null if the input cannot pause.
+  virtual std::unique_ptr<InputMemoryWait> start_memory_wait(MemoryBudget& budget,
+                                                             std::function<void()> retry) = 0;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,16 @@
+// A primary of release 0.4 reports no outcomes, and neither do receipts. This is the only code that
+// derives an outcome from the text of a reply, so it can take a script's own error for a refusal.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "server/executor/failure.h"
+
+namespace keelkv::server {
+
+// Returns nothing unless `reply` looks like that of a request which has failed although it is
+// valid.
+std::optional<Failure> guess_failure(std::string_view reply);
+
+}  // namespace keelkv::server
