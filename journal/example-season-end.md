@@ -14,4 +14,4 @@
 
 **Cost.** A season's end takes one request for each 500 players, and a payout takes about six more reads.
 
-**Not reproduced.** A backend that publishes an outdated rating and crashes before its second read, while another backend has finished the same work, would leave that rating until the player's next match or login.
+**Outdated ratings.** A delayed backend could publish an old rating and then crash. A version in the player's slot prevented that, but a repair of the player set the version back, and the leaderboard then ignored the next matches: 1,500 against a rating of 970. A backend now takes a number from a counter in the leaderboard's slot before it reads the rating, and the highest number wins. That costs one more request for each publication. The tests are `example/example_leaderboard_ignores_matches_after_repair` and `test_delayed_backend_that_crashes_leaves_no_outdated_rating`.

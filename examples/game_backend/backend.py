@@ -29,8 +29,10 @@ ENDED_SEASONS_KEY = f"{{{LEADERBOARD_KEY}}}ended_seasons"
 LEADERBOARD_KEYS = [
     LEADERBOARD_KEY,
     ENDED_SEASONS_KEY,
-    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved", "versions")),
+    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved", "reads")),
 ]
+# This numbers the reads of ratings. It is not in a player's slot, which a restore can set back.
+READ_COUNT_KEY = f"{{{LEADERBOARD_KEY}}}read_count"
 # One script halves this many ratings.
 PAGE_ROW_COUNT = 500
 # A score is rating * TIME_RANGE + (TIME_RANGE - 1 - time): of two equal ratings, the earlier ranks
@@ -46,7 +48,7 @@ if redis.call('SET', KEYS[1], ARGV[2], 'NX') then redis.call('SADD', KEYS[2], AR
 return redis.call('GET', KEYS[1])
 """
 
-# KEYS: inventory, receipt, and a hash with the version and time of the last rating change.
+# KEYS: inventory, receipt, and a hash with the time of the last rating change.
 # ARGV: receipt TTL, "refuse" or "clamp", the time or "", then pairs of field and change.
 # If a quantity would leave its range, "refuse" changes nothing, and "clamp" stops at the limit. A
 # repeat gets the same answer. A script that fails keeps its earlier writes, so this one computes
@@ -67,7 +69,6 @@ redis.call('SET', KEYS[2], receipt, 'EX', ARGV[1])
 if receipt == 'applied' then
   local rating = quantities.rating
   if rating and rating ~= tonumber(redis.call('HGET', KEYS[1], 'rating')) then
-    redis.call('HINCRBY', KEYS[3], 'version', 1)
     redis.call('HSET', KEYS[3], 'time', ARGV[3])
   end
   for field, quantity in pairs(quantities) do
@@ -77,39 +78,36 @@ end
 return receipt
 """
 
-# KEYS: inventory, last rating change. Returns the rating, its version, and its time or "".
+# KEYS: inventory, last rating change. Returns the rating, and its time or "".
 READ_RATING_SCRIPT = """
-local version, time = unpack(redis.call('HMGET', KEYS[2], 'version', 'time'))
-return {redis.call('HGET', KEYS[1], 'rating') or 0, version or 0, time or ''}
+return {redis.call('HGET', KEYS[1], 'rating') or 0, redis.call('HGET', KEYS[2], 'time') or ''}
 """
 
-# KEYS: inventory, the player's count of seasons carried over, last rating change.
-# ARGV: season index, reduction.
+# KEYS: inventory, the player's count of seasons carried over. ARGV: season index, reduction.
 CARRY_RATING_SCRIPT = """
 if (redis.call('GET', KEYS[2]) or '0') ~= ARGV[1] then return end
 local rating = redis.call('HGET', KEYS[1], 'rating')
 if rating then redis.call('HSET', KEYS[1], 'rating', math.max(0, rating - ARGV[2])) end
 redis.call('INCR', KEYS[2])
-redis.call('HINCRBY', KEYS[3], 'version', 1)
 """
 
 # The following scripts take LEADERBOARD_KEYS first.
 LEADERBOARD_PROLOGUE = f"""
-local live, ended_seasons, ending_season, frozen, halved, versions = unpack(KEYS)
+local live, ended_seasons, ending_season, frozen, halved, reads = unpack(KEYS)
 local function get_rating(score) return math.floor((score or 0) / {TIME_RANGE}) end
 local function make_score(rating, score)
   return string.format('%d', rating * {TIME_RANGE} + score % {TIME_RANGE})
 end
 """
 
-# ARGV: player, score, count of the seasons that the rating has been carried over, its version.
-# Returns 0 if another season has ended since. A delayed backend's older version changes nothing.
+# ARGV: player, score, count of the seasons that the rating has been carried over, read number.
+# Returns 0 if another season has ended since. A delayed backend's earlier read changes nothing.
 # While a season ends, the next leaderboard gets the change too.
 PUBLISH_RATING_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
 local player, score = ARGV[1], ARGV[2]
 if redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
-if tonumber(redis.call('HGET', versions, player) or 0) > tonumber(ARGV[4]) then return 1 end
-redis.call('HSET', versions, player, ARGV[4])
+if tonumber(redis.call('HGET', reads, player) or 0) > tonumber(ARGV[4]) then return 1 end
+redis.call('HSET', reads, player, ARGV[4])
 local old_score = redis.call('ZSCORE', live, player)
 if old_score and get_rating(old_score) == get_rating(score) then return 1 end
 redis.call('ZADD', live, score, player)
@@ -339,11 +337,13 @@ class GameBackend:
         keys = [get_player_key(kind, player) for kind in ("inventory", "rating_change")]
         while True:
             season_count = self._apply_ended_seasons(player)
-            rating, version, stored_time = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
+            # Every change of the rating is followed by a read with a higher number.
+            read_number = self._cluster.incr(READ_COUNT_KEY)
+            rating, stored_time = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
             time_unix_s = int(stored_time or default_time_unix_s)
             score = int(rating) * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
             if self._run_leaderboard_script(
-                PUBLISH_RATING_SCRIPT, player, score, season_count, version
+                PUBLISH_RATING_SCRIPT, player, score, season_count, read_number
             ):
                 return
 
@@ -420,13 +420,13 @@ class GameBackend:
 
     def _apply_ended_seasons(self, player: str) -> int:
         """Reduces the inventory's rating once for each ended season. Returns their count."""
-        keys = [get_player_key(kind, player) for kind in ("inventory", "seasons", "rating_change")]
+        keys = [get_player_key(kind, player) for kind in ("inventory", "seasons")]
         first_index = int(self._cluster.get(keys[1]) or 0)
         seasons = self._cluster.lrange(ENDED_SEASONS_KEY, first_index, -1)
         for index, season in enumerate(seasons, first_index):
             score = self._cluster.zscore(get_season_key(season, "final"), player)
             final_rating = int(score or 0) // TIME_RANGE
             self._cluster.eval(
-                CARRY_RATING_SCRIPT, 3, *keys, index, final_rating - final_rating // 2
+                CARRY_RATING_SCRIPT, 2, *keys, index, final_rating - final_rating // 2
             )
         return first_index + len(seasons)

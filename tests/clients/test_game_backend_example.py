@@ -211,3 +211,21 @@ def test_repeated_old_match_publishes_the_time_of_the_current_rating(client, exa
     assert backend.get_standings(0, 2) == [
         example.Standing(name, 200, 1) for name in ("bob", "ada")
     ]
+
+
+def test_delayed_backend_that_crashes_leaves_no_outdated_rating(client, example):
+    backend = example.GameBackend(client)
+
+    class DelayedCluster(CrashingCluster):
+        def eval(self, script, *arguments):
+            if script != example.PUBLISH_RATING_SCRIPT:
+                return client.eval(script, *arguments)
+            backend.resume_pending_work()
+            backend.settle_match("later", example.Match(2, {"ada": {"rating": 900}}))
+            client.eval(script, *arguments)
+            raise BackendCrash
+
+    with pytest.raises(BackendCrash):
+        delayed_backend = example.GameBackend(DelayedCluster(client, command_count=0))
+        delayed_backend.settle_match("first", example.Match(1, {"ada": {"rating": 100}}))
+    assert backend.get_standings(0, 1) == [example.Standing("ada", 1000, 1)]
