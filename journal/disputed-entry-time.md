@@ -2,6 +2,8 @@
 
 [version-floor.md](version-floor.md) supersedes the parts about writing for, or running beside, release 0.3, and removed or replaced their tests.
 
+[timestamps-before-a-failover.md](timestamps-before-a-failover.md) covers the cases that this entry leaves open.
+
 **Found by** a model review of [restore-includes-later-writes.md](restore-includes-later-writes.md), and then reproduced.
 
 **Symptom.** Each site was one machine, one site was down, and another's clock was 30 s behind. `restore --time` included a deletion that was sent after that time, with exit status 0.

@@ -67,6 +67,20 @@ bool contains_write(const log::EntryView& entry) {
   return has_write;
 }
 
+// Returns whether `entry` may be of release 0.3 or earlier, which marks no disputed timestamp. From
+// cluster version 3 on, each change has a digest prefix.
+bool has_write_of_version_2(const log::EntryView& entry) {
+  bool has_prefix = false;
+  bool has_plain_write = false;
+  entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
+    has_prefix |= !shard::take_digest_prefix(record).empty();
+    record = shard::strip_forwarding_data(record);
+    has_plain_write |=
+        !record.empty() && !shard::is_digest_record(record) && !shard::is_group_record(record);
+  });
+  return has_plain_write && !has_prefix;
+}
+
 // CutFinder has ignored the timestamp of `entry`. One that precedes `window` slightly is still
 // right, because a stall or a partition delays an entry on its way to the log.
 bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
@@ -78,12 +92,9 @@ bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
 }
 
 // Finds the writes before a time that a primary may have stamped between its suspension and its
-// next clock samples. A disputed entry follows those.
+// next clock samples. A disputed entry follows those, at the latest from the next primary.
 class SuspensionFinder {
  public:
-  // That entry is written at most this long after them.
-  static constexpr UnixMilliseconds kMaxReportDelayMs = 2000;
-
   explicit SuspensionFinder(UnixMilliseconds time) : time_(time) {}
 
   void add_entry(const log::EntryView& entry) {
@@ -110,14 +121,11 @@ class SuspensionFinder {
 };
 
 // Adds the entries after `read_lsn` that can report a suspension before it.
-Status add_later_entries(Archive& archive, const Catalog& catalog, const ReplayPlan& plan,
+Status add_later_entries(Archive& archive, const ReplayPlan& plan,
                          Lsn read_lsn, SuspensionFinder& finder) {
-  std::optional<UnixMilliseconds> end_time;
   for (const LogObject& object :
        find_coverage(plan.objects, read_lsn - 1, plan.base.last_lsn).objects) {
-    const TimeRange window = object.get_window(catalog);
-    if (!end_time) end_time = window.latest + SuspensionFinder::kMaxReportDelayMs;
-    if (!finder.needs_more_entries() || window.earliest > *end_time) break;
+    if (!finder.needs_more_entries()) break;
     const Lsn last_lsn = std::min(object.last_lsn, plan.base.last_lsn);
     if (last_lsn <= read_lsn) continue;
     Status status =
@@ -153,10 +161,14 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
   }
   CutFinder finder(time, min_lsn, base_time);
   SuspensionFinder suspension_finder(time);
+  std::optional<Lsn> first_unverified_lsn;
   KEELKV_RETURN_IF_ERROR(visit_entries(
       archive, plan.shard, plan.objects, min_lsn, max_lsn,
       [&](const log::EntryView& entry, const LogObject& object) {
         suspension_finder.add_entry(entry);
+        if (!first_unverified_lsn && object.has_valid_window() &&
+            object.window->latest > time + kClockToleranceMs && has_write_of_version_2(entry))
+          first_unverified_lsn = entry.header.first_lsn;
         if (log::is_time_disputed(entry)) {
           finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
         } else {
@@ -165,9 +177,10 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
         }
         return Status();
       }));
-  KEELKV_RETURN_IF_ERROR(add_later_entries(archive, catalog, plan, max_lsn, suspension_finder));
+  KEELKV_RETURN_IF_ERROR(add_later_entries(archive, plan, max_lsn, suspension_finder));
   plan.certain_until = suspension_finder.get_first_write_time();
   const CutFinder::Cut cut = finder.get_cut();
+  plan.has_unverified_timestamps = first_unverified_lsn && *first_unverified_lsn <= cut.lsn;
   if (cut.certain_lsn >= cut.lsn) return cut.lsn;
   KEELKV_RETURN_IF_ERROR(visit_entries(
       archive, plan.shard, plan.objects, cut.certain_lsn, cut.lsn,

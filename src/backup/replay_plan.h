@@ -18,6 +18,8 @@ struct ReplayPlan {
   // If this is set, the cut includes writes with wrong timestamps, which may follow the time. The
   // cut for this earlier time excludes them.
   std::optional<UnixMilliseconds> certain_until = {};
+  // The cut includes a write from before cluster version 3 that was archived only after the time.
+  bool has_unverified_timestamps = false;
 };
 
 // Fails with kNotFound if the archive does not cover `time`.

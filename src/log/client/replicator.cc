@@ -52,13 +52,15 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
   KEELKV_CHECK(epoch > epoch_, "shard {} would start epoch {} after epoch {}", shard_id_, epoch,
                epoch_);
   seal_entry();
+  // The previous primary may have failed before it could report a suspension.
+  const bool is_takeover = epoch_ == 0 && buffer_.get_last_lsn() > 0;
   epoch_ = epoch;
   membership_ = membership;
   local_index_ = find_site_index(membership, context_.get_options().site);
   exclusion_ = exclusion;
   epoch_record_lsn_ = append({});
   history_.append_epoch({epoch, epoch_record_lsn_});
-  seal_entry();
+  seal_entry(/*disputes_earlier_times=*/is_takeover);
   progress_time_ = now;
 
   std::vector<Stream> streams;
@@ -87,7 +89,7 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
   }
 }
 
-void Replicator::seal_entry() {
+void Replicator::seal_entry(bool disputes_earlier_times) {
   if (buffer_.get_open_entry_bytes() == 0) return;
   const Environment& environment = context_.get_environment();
   const MonotonicTime now = environment.get_time();
@@ -95,7 +97,8 @@ void Replicator::seal_entry() {
   const ShardTime time = clock_.compute_time(now, wall_time);
   // After a suspension of this machine, the first entries precede the samples that reveal it.
   const bool has_jumped = clock_.detect_suspension(time, now, wall_time);
-  const bool is_disputed = has_jumped || clock_.find_disputing_time(time, now, wall_time);
+  const bool is_disputed =
+      disputes_earlier_times || has_jumped || clock_.may_be_early(time, now, wall_time);
   buffer_.seal_entry(epoch_, is_disputed ? -time.now_ms : time.now_ms);
 }
 

@@ -60,7 +60,7 @@ class Replicator {
       seal_entry();
     return buffer_.get_last_lsn();
   }
-  void seal_entry();
+  void seal_entry(bool disputes_earlier_times = false);
 
   // Takes note of a snapshot on a member. It can cover adopted entries, and a member may need it to
   // catch up before the epoch record can commit.

@@ -224,6 +224,16 @@ std::optional<UnixMilliseconds> ShardClock::find_disputing_time(const ShardTime&
                                                            : std::nullopt;
 }
 
+bool ShardClock::may_be_early(const ShardTime& time, MonotonicTime now,
+                              UnixMilliseconds wall_time) const {
+  if (time.is_known) return false;
+  if (find_disputing_time(time, now, wall_time)) return true;
+  SecondLatest lower_bound;
+  for (const WallClockSample* vote : collect_votes(MonotonicTime::min()))
+    lower_bound.add_time(vote->get_lower_bound(now));
+  return std::max(wall_time, lower_bound.get_time()) > time.now_ms + kMaxUndisputedOffsetMs;
+}
+
 bool ShardClock::detect_suspension(const ShardTime& time, MonotonicTime now,
                                    UnixMilliseconds wall_time) {
   // A primary that has written since its suspension logs a digest sooner than this.

@@ -73,6 +73,9 @@ class ShardClock {
   // the earlier one. This returns the later one, or nothing if there is no such disagreement.
   std::optional<UnixMilliseconds> find_disputing_time(const ShardTime& time, MonotonicTime now,
                                                       UnixMilliseconds wall_time) const;
+  // Returns whether `time` is unknown, and this machine's clock or the samples, however old, show a
+  // later one.
+  bool may_be_early(const ShardTime& time, MonotonicTime now, UnixMilliseconds wall_time) const;
   // Returns whether both local clocks have fallen behind `time` since a recent previous call.
   bool detect_suspension(const ShardTime& time, MonotonicTime now, UnixMilliseconds wall_time);
   // Returns nothing with fewer than three clocks, which cannot tell which one is wrong.

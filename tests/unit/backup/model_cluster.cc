@@ -1,5 +1,6 @@
 #include "unit/backup/model_cluster.h"
 
+#include "shard/record_type.h"
 #include "shard/snapshot_format.h"
 #include "store/snapshot/snapshot_writer.h"
 
@@ -138,7 +139,11 @@ void ModelCluster::run_transaction(ShardId id, UnixMilliseconds timestamp_error_
   const Lsn lsn = logs_.at(id).entries.size() + 1;
   store::Transaction& transaction = shard.database.begin({.now_ms = now_, .lsn = lsn});
   function(transaction, lsn);
-  append_record(id, transaction.finish().effects, timestamp_error_ms);
+  const std::string effects(transaction.finish().effects);
+  // A restore compares only the digests of digest records.
+  const std::string prefix(effects.empty() ? 0 : shard::kDigestPrefixBytes,
+                           static_cast<char>(shard::RecordType::kDigestPrefix));
+  append_record(id, prefix + effects, timestamp_error_ms);
   shard.database.mark_committed(lsn);
   shard.ownership.commit(lsn);
 }

@@ -54,6 +54,20 @@ class ShardClockTest : public testing::Test {
   std::array<MachineId, kMemberCount> machine_ids_{1, 2, 3};
 };
 
+TEST_F(ShardClockTest, IsolatedMachineMayBeEarlyOnlyIfItsClockIsBehindTheOldSamples) {
+  const auto may_be_early = [this] {
+    return clock_.may_be_early(get_time(), now_, true_ms_ + local_offset_ms_);
+  };
+  offsets_ms_[0] = kHourMs;
+  sample_members();
+  advance_time(5000);
+  EXPECT_FALSE(may_be_early());
+  local_offset_ms_ = -2000;
+  EXPECT_TRUE(may_be_early());
+  sample_members();
+  EXPECT_FALSE(may_be_early());
+}
+
 TEST_F(ShardClockTest, AnyOneWrongClockIsOutvotedAndNamed) {
   sample_members();
   for (std::int64_t* offset_ms : {&local_offset_ms_, &offsets_ms_[1]}) {
