@@ -1,5 +1,7 @@
 # A write with a token during a whole restore was lost or applied twice
 
+[whole-restore-lock.md](whole-restore-lock.md) supersedes this entry.
+
 **Found by** an independent model tester of the tools. The third case was found while fixing the others.
 
 | Symptom | Cause | Fix |

@@ -365,6 +365,8 @@ Status Archiver::follow_system_log(const LogExtents& extents, FollowedMap& follo
     KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot, download_map(log_nodes_, extents));
     followed.map = std::move(snapshot.map);
     followed.position = snapshot.position;
+    if (&followed == &round_map_)
+      followed.shared_state.add_snapshot(followed.map, followed.position.lsn);
   }
   for (CommittedReader reader(log_nodes_, kSystemShardId, extents, followed.position);
        !reader.is_at_end();) {
@@ -373,6 +375,7 @@ Status Archiver::follow_system_log(const LogExtents& extents, FollowedMap& follo
       if (!followed.map.is_initialized())
         followed.creation_time = log::get_entry_time(entry->header);
       KEELKV_RETURN_IF_ERROR(apply_system_entry(*entry, followed.map));
+      if (&followed == &round_map_) KEELKV_RETURN_IF_ERROR(followed.shared_state.add_entry(*entry));
       followed.position = entry->get_end();
     }
   }
@@ -391,7 +394,11 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   }
   is_cluster_identified_ = true;
   KEELKV_RETURN_IF_ERROR(log_status);
-  update_shard_list(catalog_, map_, {catalog_.complete_until, cluster.end_time + 1});
+  const TimeRange window{catalog_.complete_until, cluster.end_time + 1};
+  update_shard_list(catalog_, map_, window);
+  round_map_.shared_state.update_history(map_, round_map_.position.lsn, window, cluster.start_time,
+                                         catalog_.shared_state);
+  merge_changes_before(catalog_.shared_state, catalog_.expired_before);
   return round_map_.watermark.advance_time(extents, cluster.start_time, round_map_.position.lsn,
                                            catalog_.complete_until);
 }

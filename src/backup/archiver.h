@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "backup/shard_archiver.h"
+#include "backup/shared_state_follower.h"
 #include "backup/verifier.h"
 #include "control/cluster_map.h"
 
@@ -63,6 +64,7 @@ class Archiver {
     control::ClusterMap map;
     log::Position position;
     Watermark watermark;
+    SharedStateFollower shared_state;  // Only `round_map_` uses it.
     UnixMilliseconds creation_time = 0;
   };
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/shared_state_history.h"
 #include "base/result.h"
 #include "base/slot.h"
 #include "log/protocol/entry.h"
@@ -90,6 +91,7 @@ struct Catalog {
   // No log object of format version 1 has an entry that was written after this time.
   UnixMilliseconds version1_end_time = 0;
   std::map<ShardId, ShardArchive> shards;
+  SharedStateHistory shared_state;  // It is empty if release 0.4 has written the catalog.
   // This is the number of the catalog's copy, or 0 if it has none. Archive maintains it.
   std::uint64_t copy_number = 0;
   // It is random, and identifies the log::ArchiveHold. Releases before 0.5 write 0.

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/slot_tags.h"
 #include "transfer/cluster_contents.h"
+#include "transfer/cluster_importer.h"
 #include "transfer/cluster_target.h"
 
 namespace keelkv::backup {
@@ -152,30 +153,25 @@ Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
   for (const io::Endpoint& endpoint : tokens.get_known_addresses()) {
     if (std::ranges::count(seeds, endpoint) == 0) seeds.push_back(endpoint);
   }
-  restore.prepare_slot = [&](Slot slot, RebuiltShard& shard) {
-    return tokens.examine_slot(slot, shard);
-  };
-  restore.finish_preparation = [&] { return tokens.flush_archived_tokens(); };
+  KEELKV_RETURN_IF_ERROR(
+      transfer::ClusterImporter(options.cluster).connect(restore.allows_existing_keys));
+  const KeySelector& selector = restore.selector.value();
+  restore.prepare_shard = std::bind_front(&TokenRepair::examine_slots, &tokens);
   restore.report_key = [&](std::string_view name) { tokens.add_overwritten_key(name); };
-  restore.open_target = [&] { return transfer::make_cluster_target(options.cluster); };
-  if (restore.selector) {
-    KEELKV_RETURN_IF_ERROR(add_selected_keys(archive, options, *restore.selector, tokens));
-    restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster, tokens); };
-  }
+  restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster, tokens); };
+  KEELKV_RETURN_IF_ERROR(add_selected_keys(archive, options, selector, tokens));
   KEELKV_ASSIGN_OR_RETURN(const RestoreSummary summary, restore_cluster(archive, restore));
 
   // The keys are listed after the tokens, so that no key outlives the token of the write that
   // created it.
-  const bool deletes_new_keys = restore.selector && !restore.keeps_new_keys;
+  const bool deletes_new_keys = !restore.keeps_new_keys;
   std::set<std::string> new_keys;
   const NameVisitor add_new_key = [&](std::string_view name) {
     if (tokens.is_overwritten(name)) return;
     deletes_new_keys ? void(new_keys.emplace(name)) : tokens.add_surviving_key(name);
   };
   if (deletes_new_keys || tokens.needs_surviving_keys()) {
-    KEELKV_RETURN_IF_ERROR(visit_cluster_keys(
-        options.cluster, restore.selector.value_or(KeySelector::make_for_pattern("*")),
-        add_new_key));
+    KEELKV_RETURN_IF_ERROR(visit_cluster_keys(options.cluster, selector, add_new_key));
   }
   KEELKV_RETURN_IF_ERROR(tokens.invalidate_undone_tokens());
   std::vector<client::Request> deletions;
@@ -185,8 +181,7 @@ Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
     deletions.push_back({get_key_slot(name), {"UNLINK", name}, /*is_fenced=*/false, name});
   }
   KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), std::move(deletions)));
-  if (restore.selector)
-    KEELKV_RETURN_IF_ERROR(resolve_keys(archive, options, *restore.selector, tokens));
+  KEELKV_RETURN_IF_ERROR(resolve_keys(archive, options, selector, tokens));
   KEELKV_RETURN_IF_ERROR(tokens.finish());
   return RepairSummary{summary, new_keys.size(), tokens.get_counts()};
 }

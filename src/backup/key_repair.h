@@ -26,7 +26,7 @@ struct RepairSummary {
 
 // Replaces each selected key, atomically and at most once, with its archived version. Unless
 // `keeps_new_keys`, it then deletes the selected keys that have no such version, or an expired one.
-// Without a selector, it works like restore_cluster() and deletes no key.
+// Precondition: `options` has a selector.
 Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options);
 
 }  // namespace keelkv::backup

@@ -70,15 +70,13 @@ bool contains_write(const log::EntryView& entry) {
 // Returns whether `entry` may be of release 0.3 or earlier, which marks no disputed timestamp. From
 // cluster version 3 on, each change has a digest prefix.
 bool has_write_of_version_2(const log::EntryView& entry) {
-  bool has_prefix = false;
-  bool has_plain_write = false;
+  bool has_write = false;
   entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
-    has_prefix |= !shard::take_digest_prefix(record).empty();
-    record = shard::strip_forwarding_data(record);
-    has_plain_write |=
-        !record.empty() && !shard::is_digest_record(record) && !shard::is_group_record(record);
+    const shard::DecodedRecord decoded = shard::decode_record(record);
+    has_write |=
+        decoded.digest_prefix.empty() && decoded.find_body<shard::EffectsRecord>() != nullptr;
   });
-  return has_plain_write && !has_prefix;
+  return has_write;
 }
 
 // CutFinder has ignored the timestamp of `entry`. One that precedes `window` slightly is still
@@ -121,8 +119,8 @@ class SuspensionFinder {
 };
 
 // Adds the entries after `read_lsn` that can report a suspension before it.
-Status add_later_entries(Archive& archive, const ReplayPlan& plan,
-                         Lsn read_lsn, SuspensionFinder& finder) {
+Status add_later_entries(Archive& archive, const ReplayPlan& plan, Lsn read_lsn,
+                         SuspensionFinder& finder) {
   for (const LogObject& object :
        find_coverage(plan.objects, read_lsn - 1, plan.base.last_lsn).objects) {
     if (!finder.needs_more_entries()) break;

@@ -103,8 +103,7 @@ class Restore {
   Result<RestoreSummary> run() {
     KEELKV_RETURN_IF_ERROR(plan_shards());
     if (options_.selector) restored_slots_ = ~options_.selector->get_slots();
-    KEELKV_RETURN_IF_ERROR(
-        transfer::ClusterImporter(options_.open_target()).connect(options_.allows_existing_keys));
+    if (options_.only_plans) return summary_;
     KEELKV_RETURN_IF_ERROR(
         run_in_parallel(plans_.size(), options_.concurrent_shard_count,
                         [this](std::size_t index) { return restore_served_slots(plans_[index]); }));
@@ -124,6 +123,7 @@ class Restore {
     KEELKV_ASSIGN_OR_RETURN(const Catalog catalog, read_verified_catalog(archive_));
     KEELKV_ASSIGN_OR_RETURN(summary_.time, choose_time(catalog, options_.time));
     if (!options_.time) skip_unfinished_load(catalog);
+    summary_.shared_state = find_shared_state(catalog.shared_state, summary_.time);
     for (const auto& [id, shard] : catalog.shards) {
       if (shard.removal_time && *shard.removal_time <= summary_.time) {
         finished_move_ids_[id] = std::numeric_limits<shard::MoveId>::max();
@@ -132,7 +132,15 @@ class Restore {
       KEELKV_ASSIGN_OR_RETURN(plans_.emplace_back(),
                               plan_replay(archive_, catalog, id, summary_.time));
       const std::optional<UnixMilliseconds> certain_until = plans_.back().certain_until;
-      if (!certain_until || !options_.time || options_.allows_later_writes) continue;
+      if (!options_.time || options_.allows_later_writes) continue;
+      if (!certain_until && plans_.back().has_unverified_timestamps) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "shard {} has writes from before the upgrade to release 0.4 was "
+                          "finalized, which may be later than {} if a clock was wrong; trust their "
+                          "timestamps with --allow-later-writes",
+                          id, format_timestamp(summary_.time));
+      }
+      if (!certain_until) continue;
       const UnixMilliseconds certain_time = find_certain_time(archive_, catalog, *certain_until);
       return make_error(ErrorCode::kInvalidArgument,
                         "shard {} has writes with wrong timestamps, which may be later than {}; "
@@ -146,8 +154,9 @@ class Restore {
   Result<RestoreSummary> check_all_shards() const {
     RestoreOptions options = options_;
     options.time = summary_.time;
-    options.allows_existing_keys = options.allows_later_writes = options.only_prepares_slots = true;
-    options.prepare_slot = nullptr;
+    options.allows_later_writes = options.only_prepares_slots = true;
+    options.only_plans = false;
+    options.prepare_shard = nullptr;
     return Restore(archive_, options).run();
   }
 
@@ -258,12 +267,9 @@ class Restore {
   Status write_slots(ShardId id, RebuiltShard& shard, const SlotSet& offered_slots) {
     const SlotSet slots = claim_slots(offered_slots);
     KEELKV_RETURN_IF_ERROR(check_complete_slots(shard, slots));
-    KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
-    for (Slot slot = 0; options_.prepare_slot && slot < kSlotCount; ++slot) {
-      if (slots[slot]) KEELKV_RETURN_IF_ERROR(options_.prepare_slot(slot, shard));
-    }
+    if (options_.prepare_shard) KEELKV_RETURN_IF_ERROR(options_.prepare_shard(slots, shard));
     if (options_.only_prepares_slots) return {};
-    if (options_.finish_preparation) KEELKV_RETURN_IF_ERROR(options_.finish_preparation());
+    KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
     std::uint64_t key_count = 0;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (!slots[slot]) continue;

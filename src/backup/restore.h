@@ -15,7 +15,7 @@ struct RestoreOptions {
   std::optional<UnixMilliseconds> time;
   // Returns a new connection to the target. It is called from several threads.
   std::function<std::unique_ptr<transfer::ImportTarget>()> open_target;
-  bool allows_existing_keys = false;
+  bool allows_existing_keys = false;       // The caller of restore_cluster() checks this.
   std::size_t concurrent_shard_count = 1;  // Each takes as much memory as the shard did.
   // Restores only these keys, and no functions or scripts.
   std::optional<KeySelector> selector;
@@ -25,19 +25,20 @@ struct RestoreOptions {
   bool allows_later_writes = false;
   // If set, it is called for each key that is written, by one thread at a time.
   std::function<void(std::string_view)> report_key;
-  // If set, it is called from several threads, before any key of the slot is written.
-  std::function<Status(Slot, RebuiltShard&)> prepare_slot;
-  // If set, it is called after `prepare_slot` for a shard's slots, and before their keys are
-  // written.
-  std::function<Status()> finish_preparation;
-  // Calls `prepare_slot`, but writes nothing.
+  // If set, it is called from several threads, before a target is opened for the keys of the slots.
+  std::function<Status(const SlotSet&, RebuiltShard&)> prepare_shard;
+  // Calls `prepare_shard`, but writes nothing.
   bool only_prepares_slots = false;
+  // Chooses the time, but rebuilds no shard.
+  bool only_plans = false;
 };
 
 struct RestoreSummary {
   UnixMilliseconds time = 0;
   std::uint64_t key_count = 0;
   std::uint64_t expired_key_count = 0;  // This many of those keys have expired since.
+  // It is empty if the archive lacks the users and settings of `time`.
+  std::optional<ArchivedSharedState> shared_state;
 };
 
 // Rebuilds each archived shard in memory, and writes its keys, functions and scripts to the target

@@ -2,10 +2,10 @@
 
 #include <set>
 
+#include "backup/archived_tokens.h"
 #include "base/checksum.h"
 #include "base/slot_tags.h"
 #include "server/executor/idempotency_token.h"
-#include "store/keyspace_reader.h"
 
 namespace keelkv::backup {
 namespace {
@@ -14,8 +14,6 @@ using commands::TokenScope;
 using commands::TokenValue;
 
 constexpr std::size_t kRequestsPerBatch = 512;
-// A large command can store a reply that does not fit into the record of a TOKENSET.
-constexpr std::size_t kMaxRestoredReplyBytes = 32 * kMiB;
 
 constexpr std::size_t kFieldsPerToken = 4;
 
@@ -48,18 +46,6 @@ bool has_tokens(const resp::Reply& page) {
          !page.elements[1].elements.empty();
 }
 
-std::vector<store::Entry*> list_archived_tokens(RebuiltShard& shard, Slot slot) {
-  return shard.read_database([slot](store::Transaction& transaction) {
-    std::vector<store::Entry*> tokens;
-    std::uint64_t cursor = 0;
-    do {
-      cursor =
-          store::KeyspaceReader(transaction).scan_tokens(slot, cursor, kRequestsPerBatch, tokens);
-    } while (cursor != 0);
-    return tokens;
-  });
-}
-
 }  // namespace
 
 // A 32-bit hash is compared only within its slot.
@@ -85,17 +71,13 @@ bool TokenRepair::KeyHashes::has_key(std::string_view name, std::uint8_t version
 }
 
 TokenRepair::TokenRepair(const RepairOptions& options)
-    : selector_(options.restore.selector),
-      selected_tag_(selector_.and_then(&KeySelector::find_tag)),
-      has_pattern_(selector_ && !selected_tag_ && !selector_->find_key()),
+    : selector_(options.restore.selector.value()),
+      selected_tag_(selector_.find_tag()),
+      has_pattern_(!selected_tag_ && !selector_.find_key()),
       client_(options.cluster) {}
 
 Status TokenRepair::connect() {
   KEELKV_RETURN_IF_ERROR(client_.refresh_topology());
-  if (!selector_) {
-    KEELKV_ASSIGN_OR_RETURN(const auto sizes, client_.execute_on_all_shards({"DBSIZE"}));
-    covers_all_keys_ = std::ranges::count(sizes, 0, &resp::Reply::integer) == std::ssize(sizes);
-  }
   KEELKV_RETURN_IF_ERROR(fence_earlier_runs());
   return find_slots_with_tokens();
 }
@@ -104,8 +86,7 @@ Status TokenRepair::connect() {
 Status TokenRepair::fence_earlier_runs() {
   std::set<io::Endpoint> primaries;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if ((selector_ && !selector_->get_slots()[slot]) ||
-        !primaries.insert(client_.get_primaries()[slot]).second)
+    if (!selector_.get_slots()[slot] || !primaries.insert(client_.get_primaries()[slot]).second)
       continue;
     client::Command command = make_expired_token_command(slot);
     command.emplace_back("FENCE");
@@ -120,7 +101,7 @@ Status TokenRepair::fence_earlier_runs() {
 
 // This saves a round trip for each slot without tokens.
 Status TokenRepair::find_slots_with_tokens() {
-  const SlotSet slots = selector_ ? selector_->get_slots() : ~SlotSet();
+  const SlotSet& slots = selector_.get_slots();
   for (Slot slot = 0; slot < kSlotCount;) {
     std::vector<client::Request> scans;
     for (; slot < kSlotCount && scans.size() < kRequestsPerBatch; ++slot) {
@@ -200,7 +181,7 @@ void TokenRepair::add_own_token(std::string_view token) {
 void TokenRepair::add_overwritten_key(std::string_view name) {
   const std::lock_guard lock(mutex_);
   slots_with_overwritten_keys_.set(get_key_slot(name));
-  if (selector_ || is_key_of_later_token(name)) overwritten_keys_.add_key(name);
+  overwritten_keys_.add_key(name);
 }
 
 bool TokenRepair::is_overwritten(std::string_view name) {
@@ -218,13 +199,18 @@ bool TokenRepair::is_key_of_later_token(std::string_view name) const {
          keys_of_later_tokens_.has_key(name, TokenValue::kWideScopeVersion);
 }
 
-Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
-  if (selector_) {
-    KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
-      if (selector_->matches_key(key.get_name())) add_selected_key(key.get_name());
-      return Status();
-    }));
+Status TokenRepair::examine_slots(const SlotSet& slots, RebuiltShard& shard) {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (slots[slot]) KEELKV_RETURN_IF_ERROR(examine_slot(slot, shard));
   }
+  return {};
+}
+
+Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
+  KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
+    if (selector_.matches_key(key.get_name())) add_selected_key(key.get_name());
+    return Status();
+  }));
   const std::lock_guard lock(mutex_);
   Deadlines deadlines;
   if (selected_tag_ || slots_with_tokens_[slot]) {
@@ -233,13 +219,8 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
       examine_token(std::move(token), shard);
     }));
   }
-  if (selector_ && !selected_tag_ && !slots_with_selected_keys_[slot]) return {};
+  if (!selected_tag_ && !slots_with_selected_keys_[slot]) return {};
   return restore_archived_tokens(slot, shard, deadlines);
-}
-
-Status TokenRepair::flush_archived_tokens() {
-  const std::lock_guard lock(mutex_);
-  return flush_requests();
 }
 
 void TokenRepair::mark_examined(const Token& token) {
@@ -287,7 +268,7 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
       continue;
     const Token token{slot, std::string(entry->get_name()), value.version, entry->get_deadline(),
                       decode_scope(value.scope, value.version)};
-    const Coverage coverage = selector_ ? compute_coverage(token) : Coverage::kAll;
+    const Coverage coverage = compute_coverage(token);
     if (coverage < Coverage::kSome) continue;
     mark_examined(token);
     const bool invalidates =
@@ -302,14 +283,14 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
       command.push_back(
           std::to_string(deadlines.contains(token.name) ? deadlines.at(token.name) : 0));
     // The token's own slot may not be selected. If it is, it overwrites this invalidated token.
-    if (const auto reference = find_reference(token.name, token.version); reference && selector_) {
+    if (const auto reference = find_reference(token.name, token.version)) {
       requests_.push_back({reference->slot,
                            {"TOKENSET", get_slot_tag(reference->slot), reference->name,
                             value.encode(), std::to_string(token.deadline), "NX"}});
     }
   }
-  // With a selector, the scan of a later slot has to see what a reference has stored there.
-  return flush_requests(selector_ ? 0 : kRequestsPerBatch);
+  // The scan of a later slot has to see what a reference has stored there.
+  return flush_requests();
 }
 
 Status TokenRepair::invalidate_undone_tokens() {
@@ -350,8 +331,7 @@ Status TokenRepair::invalidate_concurrent_tokens() {
   std::vector<Token> tokens;
   const auto collect_token = [&](Token token) {
     const auto is_overwritten_hash = [&](std::uint64_t hash) {
-      // A whole restore does not keep the hashes of all keys, which could exceed a shard's memory.
-      return !selector_ || overwritten_keys_.has_hash(token, hash);
+      return overwritten_keys_.has_hash(token, hash);
     };
     if (token.scope && std::ranges::any_of(token.scope->key_hashes, is_overwritten_hash) &&
         !examined_tokens_.contains(compute_checksum(token.name, token.deadline)) &&
@@ -396,20 +376,10 @@ Status TokenRepair::flush_requests(std::size_t min_count) {
 
 // A selected key that exists neither in the archived state nor in the cluster counts as repaired.
 TokenRepair::Coverage TokenRepair::compute_coverage(const Token& token) const {
-  if (covers_all_keys_) {
-    // A surviving key was created during the restore, by this token's write or by another one.
-    const auto is_surviving = [&](std::uint64_t hash) {
-      return surviving_keys_.has_hash(token, hash);
-    };
-    return token.scope && std::ranges::any_of(token.scope->key_hashes, is_surviving)
-               ? Coverage::kSome
-               : Coverage::kAll;
-  }
   if (!token.scope) return Coverage::kUnknown;
   const TokenScope& scope = *token.scope;
   const bool are_all_selected =
-      !selector_ ||
-      (selected_tag_ && scope.tag_hash == TokenScope::compute_hash(*selected_tag_, token.version));
+      selected_tag_ && scope.tag_hash == TokenScope::compute_hash(*selected_tag_, token.version);
   const auto is_repaired = [&](std::uint64_t hash) {
     return (are_all_selected || selected_keys_.has_hash(token, hash)) &&
            !surviving_keys_.has_hash(token, hash);
@@ -417,7 +387,7 @@ TokenRepair::Coverage TokenRepair::compute_coverage(const Token& token) const {
   if (std::ranges::none_of(scope.key_hashes, is_repaired)) return Coverage::kNone;
   // Among the many keys of a pattern, a 32-bit hash can match by chance.
   const bool is_certain =
-      token.version >= TokenValue::kWideScopeVersion || are_all_selected || selector_->find_key();
+      token.version >= TokenValue::kWideScopeVersion || are_all_selected || selector_.find_key();
   return is_certain && std::ranges::all_of(scope.key_hashes, is_repaired) ? Coverage::kAll
                                                                           : Coverage::kSome;
 }

@@ -27,17 +27,14 @@ class TokenRepair {
   void add_selected_key(std::string_view name);
   // The archive has the write of this token, so add_selected_key() gets its selected keys.
   void add_logged_token(std::string_view name, UnixMilliseconds deadline);
-  // Call this before any key of `slot` is restored from `shard`, so that the token of a write that
-  // survives the repair is never removed.
-  Status examine_slot(Slot slot, RebuiltShard& shard);
-  // Call this after examine_slot(), and before any key of that slot is restored. Otherwise a resend
-  // could apply to a restored key that already has its write.
-  Status flush_archived_tokens();
+  // Call this before any key of `slots` is restored from `shard`. Otherwise the token of a write
+  // that survives could be removed, and a resend could apply to a key that already has its write.
+  Status examine_slots(const SlotSet& slots, RebuiltShard& shard);
   // Makes the repair leave one of its own tokens alone.
   void add_own_token(std::string_view token);
   // The repair replaces or deletes this key.
   void add_overwritten_key(std::string_view name);
-  // The answer is right for selected keys. Without a selector, it is right for the keys of tokens.
+  // The answer is right for selected keys.
   bool is_overwritten(std::string_view name);
   // Returns whether add_surviving_key() can change the result.
   bool needs_surviving_keys() const { return !later_tokens_.empty(); }
@@ -90,6 +87,7 @@ class TokenRepair {
   };
 
   Status find_slots_with_tokens();
+  Status examine_slot(Slot slot, RebuiltShard& shard);
   Status fence_earlier_runs();
   Status visit_tokens(std::vector<client::Request> scans, const std::function<void(Token)>& visit);
   static bool is_fence_token(const Token& token);
@@ -103,11 +101,9 @@ class TokenRepair {
   Status remove_token(const Token& token, bool invalidates);
   Status flush_requests(std::size_t min_count = 0);
 
-  const std::optional<KeySelector> selector_;
+  const KeySelector selector_;
   const std::optional<std::string_view> selected_tag_;
   const bool has_pattern_;
-  // This is true if the whole archive is restored into a cluster that had no keys in connect().
-  bool covers_all_keys_ = false;
   SlotSet slots_with_tokens_ = ~SlotSet();
   std::mutex mutex_;
   client::ClusterClient client_;

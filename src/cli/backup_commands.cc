@@ -17,6 +17,8 @@
 #include "config/peer_context.h"
 #include "config/quantity.h"
 #include "io/watcher.h"
+#include "migration/restore_lock.h"
+#include "migration/whole_restore.h"
 
 namespace keelkv::cli {
 namespace {
@@ -236,6 +238,8 @@ struct RestoreArguments {
   ConnectionOptions connection;
   std::optional<std::string> time;
   bool only_checks = false;
+  bool aborts = false;
+  bool keeps_users = false;
   SelectorArguments selector;
   backup::RestoreOptions options;
 };
@@ -248,15 +252,14 @@ void print_restore_summary(const backup::RestoreSummary& summary) {
 
 Status run_repair(const backup::ArchiveLocation& location, const backup::RepairOptions& options) {
   // The latest archived time would only undo the writes of the last few seconds.
-  if (options.restore.selector && !options.restore.time) {
+  if (!options.restore.time) {
     return make_error(ErrorCode::kInvalidArgument, "--key, --hash-tag and --match need --time");
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(location));
   KEELKV_ASSIGN_OR_RETURN(const backup::RepairSummary summary,
                           backup::repair_keys(archive, options));
   print_restore_summary(summary.restore);
-  if (options.restore.selector)
-    fmt::print("Deleted {} other selected keys.\n", summary.deleted_key_count);
+  fmt::print("Deleted {} other selected keys.\n", summary.deleted_key_count);
   fmt::print("Deleted {} idempotency tokens, and invalidated {} of partly undone requests.\n",
              summary.tokens.deleted_count, summary.tokens.invalidated_count);
   if (summary.tokens.unscoped_count > 0) {
@@ -268,7 +271,30 @@ Status run_repair(const backup::ArchiveLocation& location, const backup::RepairO
   return {};
 }
 
+Status run_whole_restore(const RestoreArguments& arguments, const backup::RestoreOptions& options,
+                         const client::ClusterOptions& cluster) {
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
+  KEELKV_ASSIGN_OR_RETURN(
+      const backup::RestoreSummary summary,
+      migration::restore_whole_cluster(archive, options, cluster, arguments.keeps_users));
+  print_restore_summary(summary);
+  return {};
+}
+
+Status run_restore_abort(const ConnectionOptions& connection) {
+  KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions cluster, connection.load());
+  KEELKV_ASSIGN_OR_RETURN(const migration::Phase phase, migration::abort_restore(cluster));
+  fmt::print("The cluster accepts writes. {}.\n",
+             phase == migration::Phase::kRestoreLoading
+                 ? "It is empty, because the restore was incomplete"
+                 : "Its contents were complete, and are unchanged");
+  return {};
+}
+
 Status run_restore(const RestoreArguments& arguments) {
+  if (arguments.aborts) return run_restore_abort(arguments.connection);
+  if (arguments.location.url.empty())
+    return make_error(ErrorCode::kInvalidArgument, "--archive is required");
   backup::RestoreOptions options = arguments.options;
   KEELKV_ASSIGN_OR_RETURN(options.selector, arguments.selector.make_selector());
   if (options.keeps_new_keys && !options.selector) {
@@ -283,7 +309,8 @@ Status run_restore(const RestoreArguments& arguments) {
     if (cluster.seed_endpoints.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
     }
-    return run_repair(arguments.location, {options, cluster});
+    return options.selector ? run_repair(arguments.location, {options, cluster})
+                            : run_whole_restore(arguments, options, cluster);
   }
   options.open_target = [] { return backup::make_dry_run_target(); };
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
@@ -291,6 +318,8 @@ Status run_restore(const RestoreArguments& arguments) {
                           backup::restore_cluster(archive, options));
   fmt::print("The archive has {} keys as of {}.\n", summary.key_count,
              backup::format_timestamp(summary.time));
+  if (!summary.shared_state && !options.selector)
+    log_warning("the archive lacks the ACL users and CONFIG values of that time");
   return {};
 }
 
@@ -358,13 +387,20 @@ void add_restore_command(CLI::App& application) {
       "restore", "Load an archive, as of a point in time, into a running cluster");
   const auto arguments = std::make_shared<RestoreArguments>();
   add_archive_options(command, arguments->location);
-  arguments->connection.add_to(command);
+  CLI::Option* const archive = command.get_option("--archive")->required(false);
+  command
+      .add_flag("--abort", arguments->aborts,
+                "Unlock the cluster after an interrupted restore, and delete incomplete contents")
+      ->needs(arguments->connection.add_to(command))
+      ->excludes(archive);
+  command.add_flag("--keep-users", arguments->keeps_users,
+                   "Leave the cluster's ACL users and CONFIG values as they are");
   // An empty argument, as from an unset shell variable, must not select the latest time.
   command.add_option_function<std::string>(
       "--time", [arguments](const std::string& time) { arguments->time = time; },
       "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
   command.add_flag("--replace", arguments->options.allows_existing_keys,
-                   "Accept a cluster that has keys, and overwrite those with the same names");
+                   "Accept a cluster that has keys, and replace all or the selected ones");
   arguments->selector.add_to(command);
   command.add_flag("--keep-new-keys", arguments->options.keeps_new_keys,
                    "Do not delete the selected keys that did not exist at --time");
@@ -378,6 +414,7 @@ void add_restore_command(CLI::App& application) {
                   "Shards to hold in memory at once")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  command.get_option("--abort")->excludes("--check", "--time", "--key", "--hash-tag", "--match");
   set_action(command, [arguments] { return run_restore(*arguments); });
 }
 

@@ -43,7 +43,7 @@ Status run_cutover(CutoverArguments arguments) {
 Status print_status(client::ClusterClient& target) {
   KEELKV_ASSIGN_OR_RETURN(const migration::Control control, migration::read_control(target));
   fmt::print("State: {}.\n", migration::describe_phase(control.phase));
-  if (control.phase == migration::Phase::kNone) return {};
+  if (control.phase == migration::Phase::kNone || is_restore(control.phase)) return {};
   KEELKV_ASSIGN_OR_RETURN(const auto slots,
                           migration::read_slots(target, migration::list_all_slots()));
   std::map<std::string, std::size_t> slot_counts;

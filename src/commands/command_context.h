@@ -14,7 +14,7 @@ class Transaction;
 namespace keelkv::commands {
 
 inline constexpr std::string_view kMigratingError =
-    "MIGRATING The cluster accepts no writes until its live migration has ended";
+    "MIGRATING The cluster accepts no writes until its live migration or restore has ended";
 
 // Holds everything that a command handler can reach. Handlers know nothing about logs or sockets.
 struct CommandContext {

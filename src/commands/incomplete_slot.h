@@ -6,7 +6,7 @@
 namespace keelkv::commands {
 
 inline constexpr std::string_view kIncompleteSlotError =
-    "LOADING The live migration is loading this slot";
+    "LOADING A live migration or a restore is loading this slot";
 
 // Returns whether a migration has yet to load some keys of `slot`.
 bool is_slot_incomplete(store::Transaction& transaction, Slot slot);

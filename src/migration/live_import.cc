@@ -84,7 +84,8 @@ class LiveImport {
       KEELKV_RETURN_IF_ERROR(abort_migration(target_));
     }
     return update_control(target_, [&](Control& control) -> Status {
-      if (control.phase == Phase::kFinishing || is_aborted(control.phase)) {
+      if (control.phase == Phase::kFinishing || is_aborted(control.phase) ||
+          is_restore(control.phase)) {
         return make_error(ErrorCode::kAlreadyExists, "{}", describe_phase(control.phase));
       }
       if (control.phase == Phase::kNone) {

@@ -33,6 +33,11 @@ std::string_view describe_phase(Phase phase) {
     case Phase::kAborting:
     case Phase::kCancelling:
       return "the copy is being deleted; if the abort was interrupted, run it again";
+    case Phase::kRestoreLocking:
+    case Phase::kRestoreLoading:
+    case Phase::kRestoreUnlocking:
+      return "a restore is in progress; if it was interrupted, repeat it or run `keelkv restore "
+             "--abort`";
   }
   return "the migration was started by a later release";
 }
@@ -40,7 +45,7 @@ std::string_view describe_phase(Phase phase) {
 Status abort_migration(client::ClusterClient& target, std::optional<std::uint64_t> owner_id) {
   const auto begin_abort = [&](Control& control) -> Status {
     if (control.phase == Phase::kNone || control.phase == Phase::kFinishing ||
-        control.owner_id != owner_id.value_or(control.owner_id)) {
+        is_restore(control.phase) || control.owner_id != owner_id.value_or(control.owner_id)) {
       return make_phase_error(control.phase);
     }
     KEELKV_RETURN_IF_ERROR(check_no_cutover(target, control));

@@ -131,19 +131,30 @@ Result<std::vector<SlotProgress>> acquire_slots(client::ClusterClient& target,
                        make_slot_requests("ACQUIRE", slots, {control.migration_id, control.epoch}));
 }
 
-Status replace_libraries(client::ClusterClient& target, const Control& control,
-                         std::span<const std::string> libraries) {
-  const std::string payload =
-      rdb::dump_libraries(std::vector<std::string_view>(libraries.begin(), libraries.end()));
-  KEELKV_RETURN_IF_ERROR(target.refresh_topology());
+Status execute_on_each_shard(
+    client::ClusterClient& target,
+    const std::function<std::vector<client::Request>(Slot)>& make_requests) {
+  KEELKV_RETURN_IF_ERROR(target.retry_while_unavailable([&] { return target.refresh_topology(); }));
   return target.retry_while_unavailable([&]() -> Status {
-    std::vector<client::Request> requests = make_slot_requests(
-        "LIBRARIES", target.list_first_slots(), {control.migration_id, control.epoch});
-    for (client::Request& request : requests) request.command.push_back(payload);
+    std::vector<client::Request> requests;
+    for (const Slot slot : target.list_first_slots())
+      std::ranges::move(make_requests(slot), std::back_inserter(requests));
     KEELKV_RETURN_IF_ERROR(target.execute_all(requests));
     // An old topology may lack a shard. The reads of confirm_primaries() could get LOADING.
     KEELKV_RETURN_IF_ERROR(target.execute_all(make_slot_requests("READ", list_all_slots(), {})));
     return {};
+  });
+}
+
+Status replace_libraries(client::ClusterClient& target, const Control& control,
+                         std::span<const std::string> libraries) {
+  const std::string payload =
+      rdb::dump_libraries(std::vector<std::string_view>(libraries.begin(), libraries.end()));
+  return execute_on_each_shard(target, [&](Slot slot) {
+    client::Request request =
+        make_slot_request("LIBRARIES", slot, {control.migration_id, control.epoch});
+    request.command.push_back(payload);
+    return std::vector{std::move(request)};
   });
 }
 

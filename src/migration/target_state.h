@@ -18,7 +18,15 @@ enum class Phase : std::uint8_t {
   kFinishing,   // The copy is final, and its slots are leaving the migration.
   kAborting,    // The slots are being emptied, and are leaving the migration.
   kCancelling,  // The slots are leaving a migration that has not written to them.
+  // The remaining phases are those of a whole restore.
+  kRestoreLocking,    // The slots are entering the restore, which has changed nothing yet.
+  kRestoreLoading,    // The cluster's contents are being replaced.
+  kRestoreUnlocking,  // The contents are final, and the slots are leaving the restore.
 };
+
+inline bool is_restore(Phase phase) {
+  return phase >= Phase::kRestoreLocking && phase <= Phase::kRestoreUnlocking;
+}
 
 inline bool is_aborted(Phase phase) {
   return phase == Phase::kAborting || phase == Phase::kCancelling;
@@ -93,11 +101,15 @@ Result<std::vector<SlotProgress>> read_slots(client::ClusterClient& target,
 Result<std::vector<SlotProgress>> acquire_slots(client::ClusterClient& target,
                                                 const Control& control,
                                                 std::span<const Slot> slots);
+// Executes the requests that `make_requests` returns for one slot of each shard.
+Status execute_on_each_shard(
+    client::ClusterClient& target,
+    const std::function<std::vector<client::Request>(Slot)>& make_requests);
 // Replaces the function libraries of every shard, unless a later epoch has acquired its first slot.
 Status replace_libraries(client::ClusterClient& target, const Control& control,
                          std::span<const std::string> libraries);
-// Completes one of the last three phases. Any process may do that. `last_slots`, which ascend, keep
-// their progress until all others have left the migration.
+// Completes a phase in which the slots leave. Any process may do that. `last_slots`, which ascend,
+// keep their progress until all others have left the migration.
 Status end_migration(client::ClusterClient& target, const Control& control,
                      std::span<const Slot> last_slots = {});
 // Returns whether `migration_id` is the last migration that was aborted.

@@ -115,6 +115,8 @@ std::optional<std::int64_t> parse_byte_count(std::string_view text) {
 }
 
 Result<std::string> normalize_value(const Parameter& parameter, std::string_view text) {
+  if (commands::is_keyword(text, kDefaultParameterValue))
+    return std::string(kDefaultParameterValue);
   if (parameter.type == ParameterType::kEventFlags) return normalize_event_flags(text);
   const bool is_bytes = parameter.type == ParameterType::kBytes;
   const std::optional<std::int64_t> value =
@@ -207,6 +209,12 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   settings.idle_timeout = get_integer("timeout") * 1s;
   settings.max_request_bytes = get_integer("client-query-buffer-limit");
   return settings;
+}
+
+std::vector<std::string_view> list_parameter_names() {
+  std::vector<std::string_view> names(kParameters.size());
+  std::ranges::transform(kParameters, names.begin(), &Parameter::name);
+  return names;
 }
 
 Status set_parameter(ParameterValues& overrides, std::string_view name, std::string_view value) {

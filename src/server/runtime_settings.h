@@ -44,6 +44,12 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
                                       const config::NodeConfiguration& node,
                                       ParameterValues overrides);
 
+// CONFIG SET erases the stored value of a parameter that it sets to this.
+inline constexpr std::string_view kDefaultParameterValue = "default";
+
+// Returns the parameters that CONFIG SET can change, without their aliases.
+std::vector<std::string_view> list_parameter_names();
+
 // Validates `value` and stores its canonical form in `overrides`. Fails with kNotFound if `name` is
 // unknown, and with kInvalidArgument if the value is invalid or the parameter is read-only.
 Status set_parameter(ParameterValues& overrides, std::string_view name, std::string_view value);

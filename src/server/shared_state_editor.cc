@@ -91,6 +91,7 @@ Entries set_parameters(const control::ClusterMap& map, std::span<const std::stri
   ParameterValues overrides = decode_parameter_overrides(map.settings);
   for (std::size_t index = 0; index + 1 < pairs.size(); index += 2) {
     overrides[pairs[index]] = pairs[index + 1];
+    if (pairs[index + 1] == kDefaultParameterValue) overrides.erase(pairs[index]);
   }
   return {{SharedTableId::kSettings, std::string(kParameterOverridesKey), encode(overrides)}};
 }

@@ -300,51 +300,7 @@ def test_write_that_a_running_repair_undoes_is_not_confirmed_again(cluster, arch
         assert primary.execute("MGET", "{p}:gold", "{p}:created") == ["1000", None]
 
 
-def resend_payment(cluster, payment):
-    """Returns whether the resend was confirmed, and the value of its key afterwards."""
-    with cluster.create_client() as client:
-        try:
-            client.execute(*payment)
-        except ReplyError as error:
-            assert "a repair has undone" in str(error)
-            return False, client.execute("GET", payment[3])
-        return True, client.execute("GET", payment[3])
-
-
-def test_write_that_a_whole_restore_undoes_is_not_confirmed_again(cluster, archive):
-    execute_all(cluster, ("SET", "{p}:gold", 1000))
-    restore_time = record_time()
-    run_backup_once(cluster, archive)
-    payment = make_payment("{p}a", "{p}:gold")
-    with PayingProxy(cluster, payment) as proxy:
-        repair_keys(archive, proxy, restore_time)
-    assert resend_payment(cluster, payment) in [(False, "1000"), (True, "1100")]
-
-
-def test_write_during_a_restore_into_an_empty_cluster_applies_once(cluster, archive):
-    execute_all(cluster, ("SET", "{p}:gold", 1000))
-    restore_time = record_time()
-    run_backup_once(cluster, archive)
-    execute_all(cluster, ("DEL", "{p}:gold"))
-    payment = make_payment("{p}a", "{p}:created")
-    with PayingProxy(cluster, payment, b"TOKENSCAN") as proxy:
-        repair_keys(archive, proxy, restore_time)
-    assert resend_payment(cluster, payment)[1] == "100"
-
-
-def test_archived_write_that_is_resent_during_a_whole_restore_applies_once(start_cluster, archive):
-    cluster, new_cluster = start_cluster(), start_cluster()
-    payment = make_payment("{p}a", "{p}:gold")
-    execute_all(cluster, ("SET", "{p}:gold", 1000), payment)
-    restore_time = record_time()
-    run_backup_once(cluster, archive)
-    # Only the TOKENSET of the payment contains its reply.
-    with PayingProxy(new_cluster, payment, b":1100\r\n") as proxy:
-        repair_keys(archive, proxy, restore_time)
-    assert resend_payment(new_cluster, payment)[1] == "1100"
-
-
-@pytest.mark.parametrize("selection", [("--key", "{p}:reward"), ("--match", "*:reward"), ()])
+@pytest.mark.parametrize("selection", [("--key", "{p}:reward"), ("--match", "*:reward")])
 def test_token_of_a_key_that_was_created_and_deleted_is_removed(cluster, archive, selection):
     payment = make_payment("{p}a", "{p}:reward")
     pop = ("IDEMPOTENT", "{p}b", "LMPOP", 2, "{p}:reward", "{p}:queue", "LEFT")
@@ -413,13 +369,13 @@ def test_restore_keeps_the_fences_of_an_earlier_one(cluster, archive):
     restore_time = record_time()
     run_backup_once(cluster, archive)
     address = cluster.wait_for_primary()["address"]
-    with WithholdingProxy(address, b"RESTORE") as proxy:
+    with WithholdingProxy(address, b"ABSTTL") as proxy:
         repair_keys(archive, proxy, restore_time)
     repair_keys(archive, cluster, restore_time)
     with Connection(address) as primary:
         primary.execute("SET", "gold", "live")
         primary.socket.sendall(proxy.withheld_bytes)
-        assert "token was already used" in str(primary.read_reply())
+        assert primary.read_reply().code == "FENCED"
         assert primary.execute("GET", "gold") == "live"
 
 

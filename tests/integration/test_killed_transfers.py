@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness import KEELKV, Connection, wait_until
-from harness.backup import run_backup_once
+from harness.backup import run_backup_once, run_tool
 from harness.client_sites import get_site_addresses
 from harness.recording_proxy import RecordingProxy
 from harness.resp import wait_for_input
@@ -68,6 +68,8 @@ def assert_killed_tool_undoes_no_write(cluster, command_name, *arguments):
     with HoldingProxy(cluster.wait_for_primary()["address"], command_name) as proxy:
         with proxy.start_tool(*arguments) as process:
             process.kill()
+        if arguments[0] == "restore" and "--hash-tag" not in arguments:
+            run_tool("restore", "--abort", "--address", cluster.address)
         with cluster.connect_to_primary() as primary:
             primary.execute_pipeline(NEW_WRITES[-1:] if is_library else NEW_WRITES[:-1])
             proxy.deliver_request()
@@ -87,7 +89,7 @@ def test_killed_import_undoes_no_later_write(cluster, input_path, command_name):
 @pytest.mark.parametrize(
     "command_name, selection",
     [
-        (b"RESTORE", ()),
+        (b"ABSTTL", ()),
         *[(name, ("--hash-tag", "p")) for name in (b"RESTORE", b"RENAME", b"UNLINK")],
     ],
 )

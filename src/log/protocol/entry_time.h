@@ -20,7 +20,8 @@ inline bool has_padded_size(const EntryView& entry) {
 }
 
 // Returns whether the primary could not tell which of two clocks was right, its time has jumped
-// ahead since the previous entry, or it has just taken over. The timestamps of the preceding second may then be early too.
+// ahead since the previous entry, or it has just taken over. The timestamps of the preceding second
+// may then be early too.
 inline bool is_time_disputed(const EntryView& entry) {
   return entry.header.timestamp < 0 || has_padded_size(entry);
 }

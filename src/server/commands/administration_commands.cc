@@ -26,8 +26,13 @@ void execute_config_get(Session& session, Arguments arguments, ReplyWriter& repl
 }
 
 void execute_config_set(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
-  submit_shared_edit(session, arguments, make_set_parameters_edit(arguments.subspan(2)),
-                     EditReply::kOk);
+  Result<control::EditSharedState> edit = make_set_parameters_edit(arguments.subspan(2));
+  // A controller of release 0.4 would store the keyword as the value.
+  if (edit && std::ranges::count(edit->arguments, kDefaultParameterValue) > 0 &&
+      session.get_port().get_topology().cluster_version < ClusterVersion::k4) {
+    throw_error("ERR the value DEFAULT needs `keelkv cluster finalize-upgrade` first");
+  }
+  submit_shared_edit(session, arguments, std::move(edit), EditReply::kOk);
 }
 
 void execute_config_resetstat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {

@@ -100,10 +100,10 @@ class SlotEntry {
     context_.transaction.delete_key(key);
   }
 
-  // This may delete the entry too.
+  // This deletes the tokens too, and may delete the entry.
   void delete_keys() const {
     store::Transaction& transaction = context_.transaction;
-    if (store::KeyspaceReader(transaction).count_keys_in_slot(slot_) == 0) return;
+    if (store::KeyspaceReader(transaction).count_keys_in_slot(slot_) == 0 && !has_tokens()) return;
     const std::string control(transaction.open_token(slot_, kControlEntryName).get_string());
     transaction.delete_slots({slot_, slot_});
     if (control.empty()) return;
@@ -114,6 +114,19 @@ class SlotEntry {
  private:
   static std::string_view get_bytes(const Header& header) {
     return {reinterpret_cast<const char*>(&header), sizeof(header)};
+  }
+
+  bool has_tokens() const {
+    constexpr std::size_t kMaxMigrationEntryCount = 2;
+    std::vector<store::Entry*> entries;
+    std::uint64_t cursor = 0;
+    do {
+      cursor = store::KeyspaceReader(context_.transaction)
+                   .scan_tokens(slot_, cursor, kMaxMigrationEntryCount + 1, entries);
+    } while (cursor != 0 && entries.size() <= kMaxMigrationEntryCount);
+    return std::ranges::any_of(entries, [](const store::Entry* entry) {
+      return !entry->get_string().starts_with(kEntryPrefix);
+    });
   }
 
   store::Key open_key() const {
@@ -209,7 +222,25 @@ void execute_swap(CommandContext& context) {
   context.reply.write_bulk_string(next);
 }
 
+// Throws unless BEGIN is either without options, or has RESTORE at a version that supports it.
+bool parse_restore_option(const CommandContext& context) {
+  ArgumentReader reader(context.arguments, kMigrationIdIndex + 1);
+  const bool is_restore = reader.accept_keyword("restore");
+  reader.expect_end();
+  if (!is_restore) return false;
+  // Release 0.4 neither deletes nor loads tokens, and could become the primary.
+  context.environment.use_session([](Environment& session) {
+    const PortExecutor& port = static_cast<ClientEnvironment&>(session).get_port_executor();
+    if (port.get_topology().cluster_version >= ClusterVersion::k4) return;
+    throw_error(
+        "ERR a whole restore needs cluster version {}; run `keelkv cluster finalize-upgrade`",
+        get_version_number(ClusterVersion::k4));
+  });
+  return true;
+}
+
 void execute_begin(CommandContext& context) {
+  const bool accepts_keys = parse_restore_option(context);
   store::Transaction& transaction = context.transaction;
   const std::uint64_t migration_id = parse_number(context, kMigrationIdIndex);
   SlotEntry entry(context);
@@ -219,7 +250,7 @@ void execute_begin(CommandContext& context) {
     throw_error("FENCED migration {} has ended", migration_id);
   }
   if (const std::uint64_t key_count = store::KeyspaceReader(transaction).count_keys();
-      key_count > 0) {
+      key_count > 0 && !accepts_keys) {
     throw_error("ERR a live migration needs an empty cluster, but a shard has {} keys", key_count);
   }
   entry.write_entry({.migration_id = migration_id}, {});
@@ -256,13 +287,32 @@ void execute_in_sequence(CommandContext& context) {
   context.reply.write_ok();
 }
 
+// Returns the only command of a LOAD, if that writes code, or a token of `slot`.
+std::optional<ReplicatedCommand> find_hidden_write(const CommandContext& context, Slot slot) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"function|flush", "function|load", "script|flush", "script|load", "tokenset"});
+  const Arguments command = context.arguments.subspan(kFirstLoadedIndex + 1);
+  if (command.empty() ||
+      resp::parse_int64(context.arguments[kFirstLoadedIndex]) != std::ssize(command))
+    return std::nullopt;
+  const CommandSpec* const spec = context.environment.get_command_table().resolve_command(command);
+  if (spec == nullptr || std::ranges::count(kNames, spec->name) == 0 ||
+      (spec->has_keys() && get_key_slot(command[1]) != slot))
+    return std::nullopt;
+  return ReplicatedCommand{spec, command};
+}
+
 // The requests of a load have no order, so that several threads can fill one slot.
 void execute_load(CommandContext& context) {
   const SlotEntry entry(context);
   if (entry.check_writer().sequence != parse_number(context, kSequenceIndex)) {
     throw_error("FENCED the load of slot {} has ended", entry.get_slot());
   }
-  execute_nested_commands(context, kFirstLoadedIndex);
+  if (const auto command = find_hidden_write(context, entry.get_slot())) {
+    execute_replicated(context, {&*command, 1});
+  } else {
+    execute_nested_commands(context, kFirstLoadedIndex);
+  }
   context.reply.write_ok();
 }
 
@@ -300,7 +350,8 @@ constexpr RowFactory make_row{};
 constexpr std::array kCommands{
     make_row("migration|swap", 5, kFlags | kWrite, kSubcommandKey, execute_swap,
              "key expected-state new-state"),
-    make_row("migration|begin", 4, kFlags | kWrite, kSubcommandKey, execute_begin, "key id"),
+    make_row("migration|begin", -4, kFlags | kWrite, kSubcommandKey, execute_begin,
+             "key id [RESTORE]"),
     make_row("migration|read", 3, kFlags, kSubcommandKey, execute_read, "key"),
     make_row("migration|acquire", 5, kFlags | kWrite, kSubcommandKey, execute_acquire,
              "key id epoch"),

@@ -24,7 +24,7 @@ def main():
     ) as target:
         call_checked(create_router(cluster), "SET", "gold", "archived")
         archive.run_backup_once()
-        proxy = DelayingProxy(TARGET_PORT, b"RESTORE")
+        proxy = DelayingProxy(TARGET_PORT, b"ABSTTL")
         result = archive.restore(f"127.0.0.1:{PROXY_PORT}", check=False)
         if not proxy.has_delayed.is_set():
             raise SetupError(f"the proxy saw no RESTORE: {result.stderr.strip()[-200:]}")

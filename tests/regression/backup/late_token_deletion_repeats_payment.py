@@ -1,6 +1,6 @@
 """No request of a finished restore deletes the token of a later acknowledged write.
 
-1. A payment with a token follows the time to which `keelkv restore --replace` returns the cluster.
+1. A payment with a token follows the time to which `keelkv restore --hash-tag` returns the player.
 2. A proxy delays the first connection that carries a TOKENDEL. The tool repeats the request on a
    new connection, and exits with 0.
 3. The client sends the undone payment again, which applies. Then the delayed bytes arrive.
@@ -29,7 +29,8 @@ def main():
         call_checked(router, *PAYMENT)
         archive.run_backup_once()
         proxy = DelayingProxy(TARGET_PORT, b"TOKENDEL")
-        result = archive.repair(f"127.0.0.1:{PROXY_PORT}", restore_time, check=False)
+        address = f"127.0.0.1:{PROXY_PORT}"
+        result = archive.repair(address, restore_time, "--hash-tag", "player", check=False)
         if not proxy.has_delayed.is_set():
             raise SetupError(f"the proxy saw no TOKENDEL: {result.stderr.strip()[-200:]}")
         if result.returncode != 0:

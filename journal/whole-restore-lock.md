@@ -1,0 +1,32 @@
+# A whole restore locks the cluster and replaces everything
+
+It supersedes [write-during-whole-restore.md](write-during-whole-restore.md). **Found by** independent model testers.
+
+| Symptom | Cause |
+|---|---|
+| A script that was resent during a restore paid twice: 1,200 for 1,100 | Its key was archived on another shard than its token, and was restored first. |
+| A write with a token of cluster version 1 could be undone and still be confirmed | Such a token names no key, so the tool could not invalidate it. |
+| `restore --time T --replace` refunded the gold and kept the sword | It overwrote keys, and deleted no later key, token, function or script. |
+| Tokens of format 1 were not restored | `TOKENSET` accepts only hashed names. They are now converted. |
+
+All but the last come from merging an archive into a cluster that clients use.
+
+**Fix.** The restore runs as a live migration whose source is an archive. Its slot entries already refuse writes, hide incomplete slots,
+fence an earlier writer, and survive failovers and slot moves. The server gained an option of `BEGIN`, and `LOAD` of tokens and code. The
+tool deletes everything and then loads. The merge logic of whole restores is gone from `token_repair.cc`.
+
+| Rejected without building it | Why |
+|---|---|
+| Restore the tokens of all shards before any key | It rebuilds every shard twice, and plain writes are still overwritten. |
+| `CLIENT PAUSE`, or a lock with a lease | A failover or a killed tool would expose half of the data. |
+| Delete only the keys that the archive lacks | It needs the names of all keys, and gains nothing while reads are refused. |
+| Let an abort keep what was loaded | That is the state of no time. |
+
+**A first version** reused the migration's target, which waits without a limit while the cluster is out of memory. That suits a source
+whose writes are spooled, but a restore into too small a cluster must fail. It also marked the slots with `APPLY`, which a full cluster refuses, before `RESET` had freed anything.
+
+**Tests.** `tests/integration/test_whole_restore.py` and `backup/script_resend_during_whole_restore_applies_twice`.
+
+**Cost.** Clients get errors for the whole restore, and after an interruption until it is repeated or aborted. The lock takes seven requests
+for each slot. With `--replace` on a cluster that has keys, every shard is rebuilt twice, so that damage is found before the deletion.
+The cluster's own archive has a gap for the duration of the load. A cluster whose upgrade is not finalized refuses a whole restore.

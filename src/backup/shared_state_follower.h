@@ -1,0 +1,36 @@
+#pragma once
+
+#include "backup/catalog.h"
+#include "control/cluster_map.h"
+
+namespace keelkv::backup {
+
+// Derives a catalog's history of users and settings from the system log.
+class SharedStateFollower {
+ public:
+  // The reader has skipped the entries up to `lsn`, and continues from `map`.
+  void add_snapshot(const control::ClusterMap& map, Lsn lsn);
+  Status add_entry(const log::EntryView& entry);
+
+  // Moves what was added into `history`. The reader has reached `map` at `lsn`. The entries that
+  // `history` lacks were acknowledged within `window`. `round_time` precedes the reader's query.
+  void update_history(const control::ClusterMap& map, Lsn lsn, TimeRange window,
+                      UnixMilliseconds round_time, SharedStateHistory& history);
+
+ private:
+  struct Snapshot {
+    Lsn lsn = 0;
+    UsersAndSettings state;
+  };
+
+  struct Entry {
+    Lsn lsn = 0;
+    std::optional<UnixMilliseconds> timestamp;  // It is empty if the primary has disputed it.
+    std::vector<control::SharedEntry> changes;
+  };
+
+  std::optional<Snapshot> snapshot_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace keelkv::backup
