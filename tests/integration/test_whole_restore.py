@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness import REPOSITORY_ROOT, Connection, ReplyError
-from harness.backup import count_keys, run_backup_once, run_tool, write_keys
+from harness.backup import count_keys, delete_parity, run_backup_once, run_tool, write_keys
 from released_formats import dataset
 from test_import_export import LIBRARY
 from test_key_repair import execute_all, make_payment, record_time, repair_keys
@@ -155,6 +155,7 @@ def test_damage_in_the_last_shard_deletes_nothing(start_cluster, archive):
     write_keys(cluster, "new")
     restore_time = record_time()
     run_backup_once(cluster, archive)
+    delete_parity(archive[1])
     path = min(archive[1].glob("shard-1/log/*"))
     path.write_bytes(path.read_bytes()[:-1])
     assert repair_keys(archive, cluster, restore_time, check=False).returncode == 1
