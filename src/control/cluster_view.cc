@@ -180,6 +180,18 @@ bool ClusterView::is_digest_outvoted(const CopyStatus& copy) const {
                              [&](const auto& entry) { return entry.second > own_weight; });
 }
 
+bool ClusterView::is_disk_slow(std::string_view node, const CopyStatus& copy) const {
+  constexpr int kLatencyFactor = 5;
+  constexpr Duration kLatencyMargin = 20ms;
+  const Duration latency = get_node(node).sync_latency;
+  return is_available(node) &&
+         std::ranges::any_of(copy.log_members, [&](const log::MemberStatus& member) {
+           const Duration other = get_node(member.node.name).sync_latency;
+           return is_available(member.node.name) && other > Duration::zero() &&
+                  latency >= std::max(kLatencyFactor * other, other + kLatencyMargin);
+         });
+}
+
 bool ClusterView::can_take_over(std::string_view node, const CopyStatus& primary) const {
   const CopyStatus* copy = find_copy(node, primary.shard_id);
   return copy != nullptr && is_available(node) && copy->role == CopyRole::kReplica &&

@@ -41,6 +41,7 @@ struct NodeView {
   // Log nodes only; see log::LogNodeStatus.
   ClusterVersion stored_version = ClusterVersion::k1;
   std::set<std::string> outdated_peers;
+  Duration sync_latency{};
   bool has_damaged_files = false;
   std::string cluster_id;
   std::vector<log::ArchiveHold> archive_holds;
@@ -50,6 +51,7 @@ struct NodeView {
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;
   bool has_paused = false;  // It has recently stopped for longer than its lease.
+  bool responds_slowly = false;  // Its SlowNodeMonitor has decided this.
   // The SlowCopyMonitor derives these two from all nodes' delays.
   std::set<ShardId> slow_copies;    // These are or recently were slower than another copy.
   std::set<ShardId> faster_copies;  // A handover to one of these would lower its shard's latency.
@@ -57,7 +59,8 @@ struct NodeView {
   // Log nodes only, from the MemberLagMonitor.
   bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.
   std::set<ShardId> lagging_logs;  // Its members that stay behind.
-  bool is_slow = false;            // It has or recently had such a member.
+  std::set<ShardId> slow_disk_logs;  // Its members for which is_disk_slow() stays true.
+  bool is_slow = false;            // It has or recently had a member of either kind.
 
   // Returns a data node's memory, or a log node's disk space.
   std::uint64_t get_used_bytes() const;
@@ -115,6 +118,10 @@ struct ClusterView {
   // Returns the memory that a copy with the data of `source` needs. Each copy compresses by itself,
   // and a full node compresses everything, so the copy that saves the most shows what is possible.
   std::uint64_t estimate_copy_bytes(const CopyStatus& source) const;
+
+  // Returns whether `node` takes much longer for a write than another member of the log of `copy`,
+  // which stores the same entries.
+  bool is_disk_slow(std::string_view node, const CopyStatus& copy) const;
 
   // The copy on `node` is a replica that could take over from `primary` within milliseconds.
   bool can_take_over(std::string_view node, const CopyStatus& primary) const;

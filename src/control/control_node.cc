@@ -472,6 +472,7 @@ void ControlNode::run_tick() {
   local_status_.set_certificate_expiry_time(host_.get_certificate_expiry_time());
   local_status_.mark_stalled_copies(MonotonicClock::now());
   local_status_.set_path_delays(lease_table_.list_path_delays());
+  report_slowness();
   report_pauses();
   peers_.set_confirmed_map(is_map_confirmed() ? &get_map() : nullptr,
                            is_following_leader(system_log_.get_session()));
@@ -493,6 +494,18 @@ void ControlNode::report_pauses() {
   const MonotonicTime now = MonotonicClock::now();
   local_status_.set_paused(now < lease_table_.get_last_pause_time(now) +
                                      configuration_.controller.spread_primaries_after);
+}
+
+void ControlNode::report_slowness() {
+  const MonotonicTime now = MonotonicClock::now();
+  for (const std::string& node : slow_node_monitor_.check_delays(get_map(), view_, now)) {
+    if (!exchange_.is_observer()) exchange_.request_status(node);
+  }
+  const bool is_slow = slow_node_monitor_.is_slow(now);
+  if (!local_status_.set_responds_slowly(is_slow)) return;
+  is_slow ? log_warning("this node reaches all log nodes much more slowly than another data node")
+          : log_info("this node is no longer slow");
+  schedule_update();
 }
 
 void ControlNode::report_system_log() { report_copies({system_log_.make_status()}); }

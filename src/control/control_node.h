@@ -14,6 +14,7 @@
 #include "control/peer_connections.h"
 #include "control/replica_waiter.h"
 #include "control/slow_copy_monitor.h"
+#include "control/slow_node_monitor.h"
 #include "control/system_shard.h"
 #include "log/client/network_log_client.h"
 
@@ -109,6 +110,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void check_version_floor();
   void run_tick();
   void report_pauses();
+  void report_slowness();
   void report_system_log();
   void publish_topology();
   void publish_memory_headroom();
@@ -127,6 +129,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   LocalStatus local_status_;
   StatusExchange exchange_{self_, {*this, view_, local_status_}, [this] { schedule_update(); }};
   SlowCopyMonitor slow_copy_monitor_;
+  SlowNodeMonitor slow_node_monitor_{self_.name};
   CopyFitMonitor fit_monitor_;
   MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();

@@ -70,6 +70,7 @@ class Diagnosis {
   std::vector<Problem> run() {
     for (const NodeRecord& node : state_.nodes) check_node(node);
     check_clocks();
+    check_disks();
     if (state_.map.is_initialized() && state_.map.get_version() < kOldestClusterVersion) {
       const std::vector<std::string> names = list_unreachable_log_nodes(state_.map, view_);
       add_problem("the data is of an earlier release, and its upgrade needs every log node",
@@ -162,6 +163,23 @@ class Diagnosis {
                        "replaced while most data nodes were unreachable, and may still accept old "
                        "users, so changes of users and settings get UNCERTAIN, and new shards wait",
                        "stop the former processes, and run `keelkv cluster confirm-stopped`");
+    }
+  }
+
+  void check_disks() {
+    std::set<std::string> slow_nodes;
+    for (const auto& [id, primary] : view_.find_primaries()) {
+      for (const log::MemberStatus& member : primary->log_members) {
+        if (view_.is_disk_slow(member.node.name, *primary)) slow_nodes.insert(member.node.name);
+      }
+    }
+    for (const std::string& node : slow_nodes) {
+      add_node_problem(node,
+                       fmt::format("its disk takes {:.0f} ms for a write, much longer than those "
+                                   "of the other log members",
+                                   to_milliseconds(view_.get_node(node).sync_latency)),
+                       "repair or replace it, because two such members slow every write; its "
+                       "members move if its site has a healthy log node");
     }
   }
 
@@ -258,6 +276,11 @@ class Diagnosis {
                        "keeps quarantined writes that their shards have lost, and that may have "
                        "been acknowledged",
                        "run `keelkv quarantine export --discard`, and reapply what is needed");
+    }
+    if (view.responds_slowly) {
+      add_node_problem(node.name, "it responds much more slowly than other data nodes, or recently did",
+                       "check its CPU, memory and network; other copies serve its site's clients "
+                       "until it has stayed fast");
     }
     check_certificate(node.name, view.certificate_expiry_time);
     const std::string advice =

@@ -77,6 +77,12 @@ void LocalStatus::set_paused(bool has_paused) {
   has_node_changed_ |= std::exchange(node_.has_paused, has_paused) != has_paused;
 }
 
+bool LocalStatus::set_responds_slowly(bool responds_slowly) {
+  const bool has_changed = std::exchange(node_.responds_slowly, responds_slowly) != responds_slowly;
+  has_node_changed_ |= has_changed;
+  return record_urgency(has_changed);
+}
+
 void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
   has_node_changed_ |= std::exchange(node_.certificate_expiry_time, time) != time;
 }
@@ -123,7 +129,8 @@ NodeStatus LocalStatus::make_empty_status() const {
           .is_shutting_down = node_.is_shutting_down,
           .certificate_expiry_time = node_.certificate_expiry_time,
           .path_delays = node_.path_delays,
-          .has_paused = node_.has_paused};
+          .has_paused = node_.has_paused,
+.responds_slowly = node_.responds_slowly};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
@@ -135,6 +142,7 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   node.certificate_expiry_time = status.certificate_expiry_time;
   node.is_shutting_down = status.is_shutting_down;
   node.has_paused = status.has_paused;
+  is_urgent |= std::exchange(node.responds_slowly, status.responds_slowly) != status.responds_slowly;
   node.path_delays = std::move(status.path_delays);
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;

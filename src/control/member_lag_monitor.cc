@@ -26,6 +26,7 @@ void MemberLagMonitor::update_view(ClusterView& view, MonotonicTime now) {
   for (auto& [name, node] : view.nodes) {
     node.is_behind = false;
     node.lagging_logs.clear();
+    node.slow_disk_logs.clear();
   }
   for (const auto& [id, sample] : samples_) {
     for (const auto& [name, period] : sample.periods) {
@@ -33,6 +34,11 @@ void MemberLagMonitor::update_view(ClusterView& view, MonotonicTime now) {
       node.is_behind = true;
       if (!period.is_lagging) continue;
       node.lagging_logs.insert(id);
+      last_lagging_times_[name] = now;
+    }
+    for (const auto& [name, start_time] : sample.slow_disk_start_times) {
+      if (now - start_time < lag_timeout_) continue;
+      view.nodes.at(name).slow_disk_logs.insert(id);
       last_lagging_times_[name] = now;
     }
   }
@@ -53,6 +59,10 @@ MemberLagMonitor::LogSample MemberLagMonitor::sample_log(const CopyStatus& prima
   if (previous == samples_.end()) return sample;
   for (const log::MemberStatus& member : primary.log_members) {
     const std::string& name = member.node.name;
+    if (view.is_disk_slow(name, primary)) {
+      const auto& start_times = previous->second.slow_disk_start_times;
+      sample.slow_disk_start_times[name] = start_times.contains(name) ? start_times.at(name) : now;
+    }
     const Lsn lag = get_member_lag(primary, member);
     if (lag == 0 || member.end.lsn >= previous->second.newest_lsn || !view.is_available(name)) {
       continue;

@@ -1,5 +1,6 @@
 // Finds the log members that vote but do not keep up with their log. Such a member delays no write
-// until another one fails, and then delays all of them. See journal/lagging-members.md.
+// until another one fails, and then delays all of them. See journal/lagging-members.md. The same
+// holds for a member that keeps up, but whose disk takes long for each write.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ class MemberLagMonitor {
   // A member is lagging once it has been behind for `lag_timeout` without halving its lag.
   explicit MemberLagMonitor(Duration lag_timeout) : lag_timeout_(lag_timeout) {}
 
-  // Sets NodeView::is_behind, lagging_logs and is_slow, and ClusterView::log_bytes_per_second. Call
+  // Sets NodeView::is_behind, lagging_logs, slow_disk_logs and is_slow, and ClusterView::log_bytes_per_second. Call
   // it several times per kSampleInterval.
   void update_view(ClusterView& view, MonotonicTime now);
 
@@ -34,6 +35,7 @@ class MemberLagMonitor {
   struct LogSample {
     Lsn newest_lsn = 0;
     std::map<std::string, LagPeriod> periods;  // Each node whose member is behind has one.
+    std::map<std::string, MonotonicTime> slow_disk_start_times;
   };
 
   LogSample sample_log(const CopyStatus& primary, const ClusterView& view, MonotonicTime now) const;

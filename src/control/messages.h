@@ -219,6 +219,7 @@ struct NodeStatus {
   std::map<std::string, std::set<ShardId>> lagging_logs;
   ClusterVersion supported_version = kNewestClusterVersion;
   bool has_paused = false;
+  bool responds_slowly = false;
 };
 
 struct Reply {

@@ -258,6 +258,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.is_disk_full = status->is_disk_full;
   view.has_damaged_files = status->damaged_file_count > 0;
   view.stored_bytes = status->stored_bytes;
+  view.sync_latency = status->sync_latency;
   view.capacity_bytes = status->disk_capacity_bytes;
   view.problem = describe_log_node_problem(*status);
   view.certificate_expiry_time = status->certificate_expiry_time;

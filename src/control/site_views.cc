@@ -87,13 +87,16 @@ class SiteViewBuilder {
 
  private:
   // The copy with the lowest rank becomes the gateway.
-  std::array<bool, 5> rank_gateway(const ShardRoute& route, const CopyAddress& copy,
+  std::array<bool, 6> rank_gateway(const ShardRoute& route, const CopyAddress& copy,
                                    const std::string& site) const {
     // A node that cannot even reach its own site sends its clients away. One whose whole site is
     // isolated keeps them, because they cannot reach another site either.
     const bool is_usable = is_isolated_ ? copy.node_name != own_name_
                                         : copy.is_serving && view_.is_available(copy.node_name);
-    return {layout_.get_port_offset(copy.node_name, site) == 0, !is_usable, !copy.is_reachable,
+    // Release 0.4 would redirect the clients back to a slow node.
+    const bool is_slow = view_.get_node(copy.node_name).responds_slowly &&
+                         map_.get_version() >= ClusterVersion::k4;
+    return {layout_.get_port_offset(copy.node_name, site) == 0, !is_usable, !copy.is_reachable, is_slow,
             copy.site != site, map_.shards.at(route.id).find_copy(copy.node_name)->is_leaving};
   }
 

@@ -94,6 +94,7 @@ struct Topology {
   // this node has read.
   bool is_initialized = false;
   bool is_member = false;  // The cluster map lists this node, with its peer address.
+  bool responds_slowly = false;  // See SlowNodeMonitor.
   std::string cluster_id;
   ClusterVersion cluster_version = kOldestClusterVersion;
   std::vector<ShardRoute> shards;  // It is sorted by id.

@@ -135,6 +135,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   if (!previous.is_initialized && map.get_version() < kOldestClusterVersion) return topology;
   topology.is_initialized = true;
   topology.is_member = map.has_node_at_address(self);
+  topology.responds_slowly = view.get_node(self.name).responds_slowly;
   topology.cluster_id = map.cluster.id;
   topology.cluster_version = std::max(map.get_version(), previous.cluster_version);
   topology.settings = map.settings;

@@ -275,6 +275,9 @@ std::string describe_readiness_problems(const Worker& worker) {
     return worker.get_index() == 0 ? "this node is not in the cluster map with its address\n" : "";
   }
   std::string problems;
+  if (worker.get_index() == 0 && worker.get_state().topology->responds_slowly) {
+    problems = "this node responds much more slowly than other data nodes\n";
+  }
   for (const auto& [index, port] : worker.get_ports()) {
     if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';
     if (port->find_copy() != nullptr && port->get_role() == shard::Role::kLoading) {

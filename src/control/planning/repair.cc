@@ -159,7 +159,8 @@ class RepairPlanner {
   // Starts no rebalancing: the uneven distribution is intended until the slow node is repaired.
   void replace_lagging_member(const LogRecord& log) {
     for (const std::string& member : log.nodes) {
-      if (!input_.view.get_node(member).lagging_logs.contains(log.id)) continue;
+      const NodeView& view = input_.view.get_node(member);
+      if (!view.lagging_logs.contains(log.id) && !view.slow_disk_logs.contains(log.id)) continue;
       const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id);
       if (node != nullptr && input_.view.get_node(node->name).keeps_up() &&
           get_placement().can_sustain_log(*node, log.id)) {

@@ -25,6 +25,7 @@
 #include "log/node/segment_copier.h"
 #include "log/node/snapshot_rate_controller.h"
 #include "log/node/snapshot_synchronizer.h"
+#include "log/node/sync_latency_monitor.h"
 #include "log/node/thread_disk_executor.h"
 #include "log/storage/posix_file_system.h"
 #include "log/storage/quota_file_system.h"
@@ -134,6 +135,7 @@ class LogNode final : private ProtocolHandler {
   }
 
   void tick() {
+    sync_monitor_.take_sample(executor_.get_sync_latency(), MonotonicClock::now());
     const StorageStatistics statistics = storage_->get_statistics();
     deleter_->set_urgent(statistics.is_nearly_full());
     snapshot_rate_.add_sample({.interval = DiskStorage::kTickInterval,
@@ -348,6 +350,7 @@ class LogNode final : private ProtocolHandler {
         .shards = service_->list_logs(),
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
+    status.sync_latency = sync_monitor_.get_sustained_latency();
     status.stored_bytes = count_stored_bytes(statistics.is_disk_full);
     status.cluster_id = storage_->get_durable_cluster_id();
     status.release = get_release();
@@ -414,6 +417,7 @@ class LogNode final : private ProtocolHandler {
   std::shared_ptr<RestartProof> proof_;
   InterruptCoreMonitor interrupt_cores_;
   ThreadDiskExecutor executor_;
+  SyncLatencyMonitor sync_monitor_;
   std::unique_ptr<DiskStorage> storage_;
   std::unique_ptr<FileSystem> bulk_files_;
   PeerEnvironment environment_;

@@ -42,6 +42,7 @@ struct LogNodeStatus {
   std::uint64_t quarantined_log_count = 0;
   // The journal, segments and snapshots. `disk_used_bytes` includes all else on the file system.
   std::uint64_t stored_bytes = 0;
+  Duration sync_latency{};  // See SyncLatencyMonitor.
   std::string release;
   ClusterVersion supported_version = kNewestClusterVersion;
   ClusterVersion stored_version = ClusterVersion::k1;  // This is the durable `required_version`.
