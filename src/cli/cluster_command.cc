@@ -16,9 +16,11 @@ struct ClusterArguments {
   bool should_check = false;
   bool accepts_data_loss = false;
   bool is_without_backup = false;
+  bool may_close_site_addresses = false;
   std::uint32_t shard_count = 0;
   std::optional<ShardId> shard_id;
   std::string node_name;
+  std::optional<std::string> site_name;
   std::string successor_name;
   std::string configuration_file;
   std::optional<std::string> peer_configuration_file;  // This replaces `connection`.
@@ -64,6 +66,7 @@ class ClusterCommandBuilder {
     add_status();
     add_sizing_commands();
     add_node_commands();
+    add_drain_commands();
     add_failover();
     add_log_commands();
     add_command("finalize-upgrade",
@@ -135,11 +138,14 @@ class ClusterCommandBuilder {
                     });
     add_shard_count_option(initialize);
     add_peer_port_option(initialize);
-    add_shard_count_option(
-        add_command("reshard", "Add or remove shards online; returns when all slots have moved",
-                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
-                      return operations.reshard(arguments.shard_count);
-                    }));
+    CLI::App& reshard = add_command(
+        "reshard", "Add or remove shards online; returns when all slots have moved",
+        [](ClusterOperations& operations, const ClusterArguments& arguments) {
+          return operations.reshard(arguments.shard_count, arguments.may_close_site_addresses);
+        });
+    add_shard_count_option(reshard);
+    reshard.add_flag("--close-site-addresses", arguments_->may_close_site_addresses,
+                     "Proceed even if the new copies need the ports of site addresses");
     add_command("rebalance", "Even out copies, log members and primaries over the nodes",
                 [](ClusterOperations& operations, const ClusterArguments&) {
                   return operations.rebalance();
@@ -166,6 +172,26 @@ class ClusterCommandBuilder {
                 });
     for (CLI::App* command : {&add, &remove}) {
       command->add_option("--name", arguments_->node_name, "Name of the node")->required();
+    }
+  }
+
+  void add_drain_commands() {
+    CLI::App& drain = add_command(
+        "drain", "Move primaries and gateways away for maintenance, and suspend replacement",
+        [](ClusterOperations& operations, const ClusterArguments& arguments) {
+          return operations.drain(arguments.site_name.value_or(arguments.node_name),
+                                  arguments.site_name.has_value());
+        });
+    CLI::App& undrain = add_command(
+        "undrain", "End a drain",
+        [](ClusterOperations& operations, const ClusterArguments& arguments) {
+          return operations.undrain(arguments.site_name.value_or(arguments.node_name),
+                                    arguments.site_name.has_value());
+        });
+    for (CLI::App* command : {&drain, &undrain}) {
+      CLI::App& selection = *command->add_option_group("Selection")->require_option(1);
+      selection.add_option("--node", arguments_->node_name, "One data node or log node");
+      selection.add_option("--site", arguments_->site_name, "Every node of this site");
     }
   }
 

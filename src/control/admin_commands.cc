@@ -15,6 +15,7 @@
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
 #include "control/status_report.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -74,7 +75,27 @@ Status initialize_cluster(ControlNode& node, const AdminCall& call) {
 
 Status reshard(ControlNode& node, const AdminCall& call) {
   KEELKV_ASSIGN_OR_RETURN(const std::uint32_t shard_count, parse_number(call.arguments[0]));
-  return submit_request(node, SetShardCount{shard_count}, call);
+  const bool has_option = call.arguments.size() > 1;
+  if (has_option &&
+      (call.arguments.size() > 2 || !boost::iequals(call.arguments[1], "close-site-addresses"))) {
+    return make_error(ErrorCode::kInvalidArgument, "the only option is CLOSE-SITE-ADDRESSES");
+  }
+  return submit_request(node, SetShardCount{shard_count, has_option}, call);
+}
+
+template <bool kIsDrained>
+Status set_drained(ControlNode& node, const AdminCall& call) {
+  const SetDrained request{call.arguments[1], boost::iequals(call.arguments[0], "site"), kIsDrained};
+  if (!request.is_site && !boost::iequals(call.arguments[0], "node")) {
+    return make_error(ErrorCode::kInvalidArgument, "expected NODE or SITE, not {:?}",
+                      call.arguments[0].substr(0, kMaxQuotedLength));
+  }
+  // A controller of an older release could not decode the request, and so not refuse it.
+  if (node.get_map().is_initialized() && node.get_map().get_version() < ClusterVersion::k4) {
+    MapEditor editor(node.get_map());
+    return apply_drain_request(editor, request);
+  }
+  return submit_request(node, request, call);
 }
 
 Status rebalance(ControlNode& node, const AdminCall& call) {
@@ -169,7 +190,7 @@ Status fail_over_shard(ControlNode& node, const AdminCall& call) {
   if (!primary) return make_error(ErrorCode::kUnavailable, "shard {} has no primary", shard->id);
   if (call.arguments.size() == 1) {
     const CopyRecord* successor =
-        choose_successor(*shard, *primary->status, view, count_primaries(node.get_map(), view));
+        choose_successor(node.get_map(), *shard, *primary->status, view, count_primaries(node.get_map(), view));
     if (successor == nullptr) return make_no_successor_error(shard->id);
     return hand_over_shards(node, {{{shard->id, successor->node}}}, call);
   }
@@ -196,7 +217,7 @@ Status fail_over_node(ControlNode& node, const AdminCall& call) {
     const std::optional<LocatedCopy> primary = view.find_primary(id);
     if (!primary) continue;
     if (primary->node == name) {
-      const CopyRecord* successor = choose_successor(shard, *primary->status, view, primary_counts);
+      const CopyRecord* successor = choose_successor(node.get_map(), shard, *primary->status, view, primary_counts);
       if (successor == nullptr) return make_no_successor_error(id);
       request.node_by_shard[id] = successor->node;
       ++primary_counts[successor->node];
@@ -305,6 +326,8 @@ constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|add-node", add_node},
     {"keelkv|remove-node", remove_node},
     {"keelkv|confirm-stopped", confirm_stopped_nodes},
+    {"keelkv|drain", set_drained<true>},
+    {"keelkv|undrain", set_drained<false>},
     {"keelkv|failover-shard", run_with_current_view<fail_over_shard>},
     {"keelkv|failover-node", run_with_current_view<fail_over_node>},
     {"keelkv|snapshot", run_with_current_view<take_snapshot>},

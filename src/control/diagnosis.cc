@@ -13,6 +13,8 @@
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/upgrading.h"
+#include "control/planning/draining.h"
+#include "control/site_views.h"
 
 namespace keelkv::control {
 namespace {
@@ -84,6 +86,7 @@ class Diagnosis {
       check_slot_owners();
       check_archive_holds();
       check_removed_nodes();
+      check_site_ports();
       for (const std::string& node : list_nodes_blocking_moves(state_.map, view_)) {
         add_node_problem(node, "resharding waits for memory",
                          "add a data node to its site, or run `keelkv cluster rebalance`");
@@ -166,6 +169,22 @@ class Diagnosis {
     }
   }
 
+  // A cluster in which no copy has site ports is meant for direct clients.
+  void check_site_ports() {
+    const std::set<std::string> full_nodes = list_nodes_without_site_ports(state_.map);
+    const auto has_site_port = [&full_nodes](const auto& entry) {
+      return std::ranges::any_of(entry.second.copies, [&full_nodes](const CopyRecord& copy) {
+        return !full_nodes.contains(copy.node);
+      });
+    };
+    if (std::ranges::none_of(state_.map.shards, has_site_port)) return;
+    for (const std::string& node : full_nodes) {
+      add_node_problem(node, "its site addresses are closed, because its copies need those ports",
+                       "add a data node to its site, or raise its client_port_count to four times "
+                       "its copies");
+    }
+  }
+
   void check_disks() {
     std::set<std::string> slow_nodes;
     for (const auto& [id, primary] : view_.find_primaries()) {
@@ -239,6 +258,10 @@ class Diagnosis {
   }
 
   void report_unreachable_node(const NodeRecord& node) {
+    if (is_drained(state_.map, node.name)) {
+      return add_node_problem(node.name, fmt::format("unreachable in site {}", node.site),
+                              "start it; it keeps its shards until `keelkv cluster undrain`");
+    }
     const Duration replace_after = state_.configuration.controller.replace_node_after;
     add_node_problem(
         node.name, fmt::format("unreachable in site {}", node.site),

@@ -36,6 +36,7 @@ struct RemoveNode {
 
 struct SetShardCount {
   std::uint32_t shard_count = 0;
+  bool may_close_site_ports = false;
 };
 
 struct SetPreferredNodes {
@@ -55,6 +56,13 @@ struct AbandonShard {
 // cannot decode it, and leaves no such nodes.
 struct ConfirmRemovals {};
 
+// Drains or undrains a node, or the present nodes of a site. Needs ClusterVersion::k4.
+struct SetDrained {
+  std::string name;
+  bool is_site = false;
+  bool is_drained = false;
+};
+
 enum class SharedEditKind : std::uint8_t { kSetUser, kDeleteUsers, kSetParameters };
 
 // Represents a change of users or settings, whose arguments only the SharedStatePolicy interprets.
@@ -65,7 +73,7 @@ struct EditSharedState {
 
 using MapRequest =
     std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount, SetPreferredNodes,
-                 StartRebalancing, EditSharedState, FinalizeUpgrade, AbandonShard, ConfirmRemovals>;
+                 StartRebalancing, EditSharedState, FinalizeUpgrade, AbandonShard, ConfirmRemovals, SetDrained>;
 
 // Represents the client on whose behalf a node makes a request.
 struct Requester {

@@ -27,17 +27,18 @@ KEELKV_MAP_STRUCT(control::MapRecord, MapRecord, changes);
 KEELKV_MAP_STRUCT(control::InitializeCluster, InitializeCluster, cluster_id, nodes, shard_count);
 KEELKV_MAP_STRUCT(control::AddNode, AddNode, node);
 KEELKV_MAP_STRUCT(control::RemoveNode, RemoveNode, name);
-KEELKV_MAP_STRUCT(control::SetShardCount, SetShardCount, shard_count);
+KEELKV_MAP_STRUCT(control::SetShardCount, SetShardCount, shard_count, may_close_site_ports);
 KEELKV_MAP_PAIR(ShardId, std::string, PreferredNode, shard, node);
 KEELKV_MAP_STRUCT(control::SetPreferredNodes, SetPreferredNodes, node_by_shard);
 KEELKV_MAP_STRUCT(control::StartRebalancing, StartRebalancing);
 KEELKV_MAP_STRUCT(control::FinalizeUpgrade, FinalizeUpgrade);
 KEELKV_MAP_STRUCT(control::AbandonShard, AbandonShard, id);
 KEELKV_MAP_STRUCT(control::ConfirmRemovals, ConfirmRemovals);
+KEELKV_MAP_STRUCT(control::SetDrained, SetDrained, name, is_site, is_drained);
 KEELKV_MAP_STRUCT(control::EditSharedState, EditSharedState, kind, arguments);
 KEELKV_MAP_VARIANT(control::MapRequest, MapRequest, initialize_cluster, add_node, remove_node,
                    set_shard_count, set_preferred_nodes, start_rebalancing, edit_shared_state,
-                   finalize_upgrade, abandon_shard, confirm_removals);
+                   finalize_upgrade, abandon_shard, confirm_removals, set_drained);
 KEELKV_MAP_STRUCT(control::Requester, Requester, user_name, user_id, command);
 KEELKV_MAP_STRUCT(control::ControllerRequest, ControllerRequest, requester, change);
 KEELKV_MAP_STRUCT(control::PublishMap, PublishMap, min_lsn);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/endpoint.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -12,15 +13,9 @@ namespace {
 // The site ports of the data nodes in a cluster map.
 class PortLayout {
  public:
-  explicit PortLayout(const ClusterMap& map) : map_(map) {
+  explicit PortLayout(const ClusterMap& map)
+      : map_(map), full_nodes_(list_nodes_without_site_ports(map)) {
     for (const auto& [name, node] : map.nodes) sites_.insert(node.site);
-    for (const auto& [id, shard] : map.shards) {
-      for (const CopyRecord& copy : shard.copies) {
-        if (copy.port_index >= get_port_block_size(map.nodes.at(copy.node).client_port_count)) {
-          full_nodes_.insert(copy.node);
-        }
-      }
-    }
   }
 
   const std::set<std::string>& get_sites() const { return sites_; }
@@ -40,7 +35,7 @@ class PortLayout {
 
   const ClusterMap& map_;
   std::set<std::string> sites_;
-  std::set<std::string> full_nodes_;  // Their direct ports extend beyond the first block.
+  std::set<std::string> full_nodes_;
 };
 
 class SiteViewBuilder {
@@ -87,7 +82,7 @@ class SiteViewBuilder {
 
  private:
   // The copy with the lowest rank becomes the gateway.
-  std::array<bool, 6> rank_gateway(const ShardRoute& route, const CopyAddress& copy,
+  std::array<bool, 7> rank_gateway(const ShardRoute& route, const CopyAddress& copy,
                                    const std::string& site) const {
     // A node that cannot even reach its own site sends its clients away. One whose whole site is
     // isolated keeps them, because they cannot reach another site either.
@@ -96,7 +91,7 @@ class SiteViewBuilder {
     // Release 0.4 would redirect the clients back to a slow node.
     const bool is_slow = view_.get_node(copy.node_name).responds_slowly &&
                          map_.get_version() >= ClusterVersion::k4;
-    return {layout_.get_port_offset(copy.node_name, site) == 0, !is_usable, !copy.is_reachable, is_slow,
+    return {layout_.get_port_offset(copy.node_name, site) == 0, !is_usable, !copy.is_reachable, is_slow, is_drained(map_, copy.node_name),
             copy.site != site, map_.shards.at(route.id).find_copy(copy.node_name)->is_leaving};
   }
 
@@ -134,6 +129,18 @@ std::vector<std::string> list_seed_addresses(const ClusterMap& map, const PortLa
 }
 
 }  // namespace
+
+std::set<std::string> list_nodes_without_site_ports(const ClusterMap& map) {
+  std::set<std::string> nodes;
+  for (const auto& [id, shard] : map.shards) {
+    for (const CopyRecord& copy : shard.copies) {
+      if (copy.port_index >= get_port_block_size(map.nodes.at(copy.node).client_port_count)) {
+        nodes.insert(copy.node);
+      }
+    }
+  }
+  return nodes;
+}
 
 nlohmann::ordered_json describe_sites(const ClusterMap& map) {
   using Json = nlohmann::ordered_json;

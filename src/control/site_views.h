@@ -11,6 +11,9 @@
 
 namespace keelkv::control {
 
+// Returns the data nodes whose direct ports extend beyond their first block.
+std::set<std::string> list_nodes_without_site_ports(const ClusterMap& map);
+
 // Returns the array "sites" of a status report, with the seed addresses of each site's clients.
 nlohmann::ordered_json describe_sites(const ClusterMap& map);
 

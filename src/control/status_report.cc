@@ -8,6 +8,7 @@
 #include "control/planning/slot_repair.h"
 #include "control/site_views.h"
 #include "io/endpoint.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -25,6 +26,7 @@ Json describe_node(const ClusterState& state, const NodeRecord& node) {
       {"version", view.version},
       {"state_age_seconds", to_seconds(state.now - view.change_time)},
       {"is_leaving", node.is_leaving},
+      {"is_drained", is_drained(state.map, node.name)},
       {"is_safe_to_restart", is_safe_to_restart(state, node)},
       {"capacity_bytes", view.capacity_bytes},
       {"free_bytes", view.capacity_bytes - std::min(view.capacity_bytes, view.get_used_bytes())}};
@@ -38,15 +40,18 @@ Json describe_node(const ClusterState& state, const NodeRecord& node) {
   }
   std::uint64_t memory_bytes = 0;
   std::size_t primary_count = 0;
+  std::size_t gateway_count = 0;
   for (const auto& [id, copy] : view.copies) {
     if (id == kSystemShardId || !view.is_reachable) continue;
     memory_bytes += copy.memory_bytes;
     primary_count += copy.role == CopyRole::kPrimary;
+    gateway_count += copy.is_forwarding;
   }
   json["used_bytes"] = memory_bytes;
   json["shard_count"] = std::ranges::count_if(
       state.map.shards, [&node](const auto& entry) { return entry.second.find_copy(node.name); });
   json["primary_count"] = primary_count;
+  json["active_gateway_count"] = gateway_count;
   json["address"] = io::format_endpoint({node.client_host, node.client_port});
   return json;
 }

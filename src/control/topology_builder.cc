@@ -8,6 +8,7 @@
 #include "control/planning/slot_repair.h"
 #include "control/shard_announcer.h"
 #include "control/site_views.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -144,17 +145,20 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
     topology.data_nodes.push_back({node.name, node.site, node.host, node.peer_port});
   }
 
-  const auto election_orders = compute_election_orders(map);
+  auto election_orders = compute_election_orders(map);
   for (const auto& [id, shard] : map.shards) {
     assign_slots(shard.slots, topology.shards.size(), topology);
     ShardRoute& route = topology.shards.emplace_back(build_route(cluster_name, map, view, shard));
     select_primary(route, shard, view, previous.find_shard(id));
     avoid_isolated_primary(route, self.name);
 
+    std::vector<std::string>& order = election_orders.at(id);
+    const std::uint32_t preference_rank = get_rank(order, self.name);
+    std::ranges::stable_partition(order, [&map](const auto& node) { return !is_drained(map, node); });
+
     const CopyRecord* copy = shard.find_copy(self.name);
     if (copy == nullptr || !topology.is_member || shard.state != ShardState::kActive) continue;
-    const std::vector<std::string>& order = election_orders.at(id);
-    topology.local_copies.push_back({id, copy->port_index, get_rank(order, self.name),
+    topology.local_copies.push_back({id, copy->port_index, preference_rank,
                                      get_election_rank(order, route, self.name),
                                      list_log_addresses(map, map.logs.at(id)),
                                      shard.initial_slots});

@@ -214,7 +214,10 @@ def test_site_subscriber_follows_a_shard_channel_that_moves(start_cluster):
 def test_direct_ports_take_precedence_in_a_small_port_range(start_cluster):
     cluster = start_cluster(settings={"data_nodes.client_port_count": 4})
     home = get_site_addresses(cluster, "b")[0]
-    cluster.run_cluster("reshard", "--shards", 2)
+    refusal = cluster.run_cluster("reshard", "--shards", 2, check=False)
+    assert "would close the site addresses" in refusal.stderr
+    assert len(cluster.get_status()["shards"]) == 1
+    cluster.run_cluster("reshard", "--shards", 2, "--close-site-addresses")
     cluster.wait_until_healthy()
     assert [site["client_address"] for site in cluster.get_status()["sites"]] == [None] * 3
     with cluster.connect_to_primary(1) as primary:

@@ -546,8 +546,37 @@ Status ClusterOperations::confirm_stopped_nodes() {
   return {};
 }
 
-Status ClusterOperations::reshard(std::uint32_t shard_count) {
-  KEELKV_RETURN_IF_ERROR(start_change({"RESHARD", std::to_string(shard_count)}));
+Status ClusterOperations::drain(const std::string& name, bool is_site) {
+  KEELKV_RETURN_IF_ERROR(start_change({"DRAIN", is_site ? "SITE" : "NODE", name}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done([&](const Json& status) -> Result<std::string> {
+    if (!has_current_map(status)) return kOutdatedMapProgress;
+    std::size_t role_count = 0;
+    for (const Json& node : status.at("nodes")) {
+      if (node.at(is_site ? "site" : "name") != name) continue;
+      if (!node.value("is_drained", false)) {
+        return make_error(ErrorCode::kCancelled, "another command has undrained or added node {}",
+                          node.at("name").get<std::string>());
+      }
+      role_count += node.value("primary_count", 0U) + node.value("active_gateway_count", 0U);
+    }
+    return role_count > 0 ? describe_pending(role_count, "primaries and gateways are left")
+                          : describe_missing_primaries(status);
+  }));
+  print_text(fmt::format("{} {} is drained, and keeps its shards until `keelkv cluster undrain`.\n",
+                         is_site ? "Site" : "Node", name));
+  return {};
+}
+
+Status ClusterOperations::undrain(const std::string& name, bool is_site) {
+  KEELKV_RETURN_IF_ERROR(start_change({"UNDRAIN", is_site ? "SITE" : "NODE", name}));
+  print_text(fmt::format("{} {} is no longer drained.\n", is_site ? "Site" : "Node", name));
+  return {};
+}
+
+Status ClusterOperations::reshard(std::uint32_t shard_count, bool may_close_site_addresses) {
+  std::vector<std::string> arguments = {"RESHARD", std::to_string(shard_count)};
+  if (may_close_site_addresses) arguments.emplace_back("CLOSE-SITE-ADDRESSES");
+  KEELKV_RETURN_IF_ERROR(start_change(arguments));
   KEELKV_RETURN_IF_ERROR(wait_until_done([shard_count](const Json& status) -> Result<std::string> {
     const Json& cluster = status.at("cluster");
     if (!has_current_map(status)) return kOutdatedMapProgress;

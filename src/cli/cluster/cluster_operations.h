@@ -34,7 +34,10 @@ class ClusterOperations {
   Status add_node(const std::filesystem::path& configuration_file, const std::string& name);
   Status remove_node(const std::string& name);
   Status confirm_stopped_nodes();
-  Status reshard(std::uint32_t shard_count);
+  // `name` is that of a site or of a node.
+  Status drain(const std::string& name, bool is_site);
+  Status undrain(const std::string& name, bool is_site);
+  Status reshard(std::uint32_t shard_count, bool may_close_site_addresses);
   Status rebalance();
   Status finalize_upgrade(bool is_without_backup);
 

@@ -67,10 +67,11 @@ std::string format_node_table(const Json& status) {
   std::vector<TableRow> rows = {{"SITE", "NODE", "ROLE", "STATE", "ADDRESS", "SHARDS", "PRIMARIES",
                                  "USED", "FREE", "CAPACITY", "VERSION", "SAFE TO RESTART"}};
   for (const Json& node : nodes) {
-    const std::string state =
+    std::string state =
         node.at("is_reachable")
             ? "up"
             : fmt::format("UNREACHABLE {:.0f} s", node.at("state_age_seconds").get<double>());
+    if (node.value("is_drained", false)) state += ", drained";
     rows.push_back(
         {format_value(node.at("site")), format_value(node.at("name")),
          format_value(node.at("role")), node.at("is_leaving") ? state + ", leaving" : state,

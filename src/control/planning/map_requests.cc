@@ -11,6 +11,8 @@
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/upgrading.h"
+#include "control/planning/draining.h"
+#include "control/site_views.h"
 
 namespace keelkv::control {
 namespace {
@@ -132,9 +134,21 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardC
   }
   KEELKV_ASSIGN_OR_RETURN(const std::vector<ShardLayout> layouts,
                           plan_shard_layouts(map, view, request.shard_count - map.shards.size()));
+  const std::set<std::string> previously_full_nodes = list_nodes_without_site_ports(map);
   Placement placement(editor, view);
   for (const ShardLayout& layout : layouts) KEELKV_RETURN_IF_ERROR(placement.add_shard(layout, {}));
-  return {};
+  std::set<std::string> full_nodes = list_nodes_without_site_ports(map);
+  for (const std::string& node : previously_full_nodes) full_nodes.erase(node);
+  if (full_nodes.empty() || request.may_close_site_ports) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "{} shards would close the site addresses of {}, which need four client ports "
+                    "for each copy; add data nodes, raise client_port_count, or repeat with "
+                    "--close-site-addresses",
+                    request.shard_count, fmt::join(full_nodes, ", "));
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const SetDrained& request) {
+  return apply_drain_request(editor, request);
 }
 
 Status apply_request(MapEditor& editor, const ClusterView& view, const SetPreferredNodes& request) {
@@ -144,6 +158,10 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetPrefer
         entry == editor.get_map().shards.end() ? nullptr : entry->second.find_copy(node);
     if (copy == nullptr || copy->is_leaving) {
       return make_error(ErrorCode::kNotFound, "node {:?} keeps no copy of shard {}", node, id);
+    }
+    if (is_drained(editor.get_map(), node)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "node {} is drained; run `keelkv cluster undrain` first", node);
     }
     ShardRecord shard = entry->second;
     shard.preferred_node = node;

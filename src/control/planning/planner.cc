@@ -10,6 +10,7 @@
 #include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -22,6 +23,7 @@ bool should_return_to_preferred_node(const ClusterMap& map, const ShardRecord& s
   const bool is_requested = map.cluster.primary_rebalancing == PrimaryRebalancing::kHandOver;
   return (is_requested || (input.settings.spread_primaries && is_stable && !node.has_paused)) &&
          !input.view.is_copy_slow(shard.preferred_node, shard.id) &&
+         !is_drained(map, shard.preferred_node) &&
          input.view.can_take_over(shard.preferred_node, primary);
 }
 
@@ -35,7 +37,7 @@ std::optional<CopyCommand> plan_handover(const ClusterMap& map, const ShardRecor
       return CopyCommand{primary->node, shard.id, HandOver{status->epoch, node}};
     }
   }
-  if (primary->node == shard.preferred_node) return std::nullopt;
+  if (primary->node == shard.preferred_node || is_drained(map, primary->node)) return std::nullopt;
   const CopyRecord* copy = shard.find_copy(primary->node);
   const bool is_leaving = copy == nullptr || copy->is_leaving;
   if (!is_leaving && !should_return_to_preferred_node(map, shard, *primary->status, input)) {
@@ -46,13 +48,13 @@ std::optional<CopyCommand> plan_handover(const ClusterMap& map, const ShardRecor
       input.view.is_available(shard.preferred_node)) {
     return std::nullopt;
   }
-  const CopyRecord* successor = choose_successor(shard, *primary->status, input.view);
+  const CopyRecord* successor = choose_successor(map, shard, *primary->status, input.view);
   if (successor == nullptr) return std::nullopt;
   return CopyCommand{primary->node, shard.id, HandOver{primary->status->epoch, successor->node}};
 }
 
-// Spreads the shards of slow primaries over the other nodes.
-void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
+// Spreads the shards of slow or drained primaries over the other nodes.
+void plan_primary_evacuations(const ClusterMap& map, const ClusterView& view,
                                  std::vector<CopyCommand>& commands) {
   std::map<std::string, std::size_t> primary_counts;
   for (const auto& [name, node] : view.nodes) {
@@ -60,12 +62,14 @@ void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
         node.copies, [](const auto& entry) { return entry.second.role == CopyRole::kPrimary; });
   }
   for (const auto& [name, node] : view.nodes) {
-    for (const ShardId id : node.slow_copies) {
+    const bool is_node_drained = is_drained(map, name);
+    for (const auto& [id, copy] : node.copies) {
+      if (!is_node_drained && !node.slow_copies.contains(id)) continue;
       const std::optional<LocatedCopy> primary = view.find_primary(id);
       if (!primary || primary->node != name || !map.shards.contains(id)) continue;
       const CopyRecord* successor =
-          choose_successor(map.shards.at(id), *primary->status, view, primary_counts);
-      if (successor == nullptr || !view.is_copy_faster(successor->node, id)) continue;
+          choose_successor(map, map.shards.at(id), *primary->status, view, primary_counts);
+      if (successor == nullptr || (!is_node_drained && !view.is_copy_faster(successor->node, id))) continue;
       ++primary_counts[successor->node];
       commands.push_back({name, id, HandOver{primary->status->epoch, successor->node}});
     }
@@ -94,7 +98,7 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
       commands.push_back({primary->node, shard_id, std::move(operation)});
     }
   };
-  plan_slow_primary_handovers(map, input.view, commands);
+  plan_primary_evacuations(map, input.view, commands);
   for (const auto& [id, shard] : map.shards) {
     if (shard.state != ShardState::kActive) continue;
     if (auto handover = plan_handover(map, shard, input)) commands.push_back(std::move(*handover));
@@ -120,7 +124,7 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
   return commands;
 }
 
-const CopyRecord* choose_successor(const ShardRecord& shard, const CopyStatus& primary,
+const CopyRecord* choose_successor(const ClusterMap& map, const ShardRecord& shard, const CopyStatus& primary,
                                    const ClusterView& view,
                                    const std::map<std::string, std::size_t>& primary_counts) {
   const auto get_cost = [&](const CopyRecord& copy) {
@@ -131,7 +135,7 @@ const CopyRecord* choose_successor(const ShardRecord& shard, const CopyStatus& p
   };
   const CopyRecord* successor = nullptr;
   for (const CopyRecord& copy : shard.copies) {
-    if (copy.is_leaving || !view.can_take_over(copy.node, primary)) continue;
+    if (copy.is_leaving || is_drained(map, copy.node) || !view.can_take_over(copy.node, primary)) continue;
     if (successor == nullptr || get_cost(copy) < get_cost(*successor)) successor = &copy;
   }
   return successor;

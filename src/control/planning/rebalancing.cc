@@ -5,6 +5,7 @@
 
 #include "control/archive_holds.h"
 #include "control/planning/placement.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -88,12 +89,12 @@ class RebalancingPlanner {
   }
 
  private:
-  // The controller returns no shard to a slow copy.
+  // The controller returns no shard to a slow or drained copy.
   void finish_after_handovers() {
     const auto is_placed = [this](const auto& entry) {
       const auto& [id, shard] = entry;
       const std::optional<LocatedCopy> primary = view_.find_primary(id);
-      return primary && (primary->node == shard.preferred_node ||
+      return primary && (primary->node == shard.preferred_node || is_drained(map_, shard.preferred_node) ||
                          view_.is_copy_slow(shard.preferred_node, id));
     };
     if (std::ranges::all_of(map_.shards, is_placed)) editor_.set_rebalancing(false);
@@ -104,7 +105,7 @@ class RebalancingPlanner {
     Distribution distribution;
     for (const auto& [name, node] : map_.nodes) {
       if (node.role == role && (site.empty() || node.site == site) && !node.is_leaving &&
-          view_.is_available(name)) {
+          view_.is_available(name) && !is_drained(map_, name)) {
         distribution.capacities[name] = std::max<double>(1, view_.get_node(name).capacity_bytes);
       }
     }

@@ -6,6 +6,7 @@
 #include "control/data_node_sets.h"
 #include "control/planning/placement.h"
 #include "control/planning/slot_repair.h"
+#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -35,10 +36,27 @@ class RepairPlanner {
   const std::string& get_site(const std::string& node) const { return map_.nodes.at(node).site; }
 
   bool must_evacuate(const std::string& node) const {
+    const NodeRecord& record = map_.nodes.at(node);
     const NodeView& view = input_.view.get_node(node);
-    const MonotonicTime silent_since = std::max(view.change_time, input_.leadership_start_time);
-    return map_.nodes.at(node).is_leaving ||
-           (!view.is_reachable && input_.now - silent_since >= input_.settings.replace_node_after);
+    if (record.is_leaving) return true;
+    if (view.is_reachable || is_drained(map_, node)) return false;
+    const MonotonicTime silent_since =
+        std::max({view.change_time, input_.leadership_start_time, get_site_return_time(record)});
+    return input_.now - silent_since >= input_.settings.replace_node_after;
+  }
+
+  // The machines of a site start one by one after its outage. Returns the earliest time since which
+  // a node that could replace `node` has been back.
+  MonotonicTime get_site_return_time(const NodeRecord& node) const {
+    std::optional<MonotonicTime> return_time;
+    for (const auto& [name, other] : map_.nodes) {
+      if (other.site != node.site || other.role != node.role) continue;
+      const NodeView& view = input_.view.get_node(name);
+      if (!view.is_reachable) continue;
+      if (!view.has_failed) return MonotonicTime::min();
+      return_time = std::min(return_time.value_or(view.change_time), view.change_time);
+    }
+    return return_time.value_or(MonotonicTime::min());
   }
 
   // Creating a log needs all of its nodes, and only its primary can replace a member.
@@ -186,6 +204,7 @@ class RepairPlanner {
     }
     for (std::string& name : names) {
       if (map_.nodes.at(name).role == config::NodeRole::kData) keep_data_node_set(editor_);
+      mark_drained(editor_, name, false);
       editor_.apply_change(EraseNode{std::move(name)});
     }
   }

@@ -4,6 +4,8 @@
 #include <tuple>
 
 #include "control/election_order.h"
+#include "control/planning/draining.h"
+#include "control/site_ports.h"
 
 namespace keelkv::control {
 namespace {
@@ -24,7 +26,7 @@ class LayoutPlanner {
     std::map<std::string, std::size_t> node_counts;
     for (const auto& [name, node] : map.nodes) {
       if (node.role != config::NodeRole::kData) continue;
-      nodes_[name] = {.record = &node, .is_available = view.is_available(name)};
+      nodes_[name] = {.record = &node, .is_available = view.is_available(name) && !is_drained(map, name)};
       node_counts[node.site] += node.is_leaving ? 0 : 1;
       site_primary_counts_[node.site] = 0;
     }
@@ -82,11 +84,12 @@ class LayoutPlanner {
     return layout.nodes.empty() ? site == layout.primary_site : !layout.nodes.contains(site);
   }
 
-  // Prefers an available node below its share of copies, and among those the lowest `get_load`.
+  // Prefers an available node with free site ports and below its share of copies, and among those the lowest `get_load`.
   Result<DataNode*> place_copy(ShardLayout& layout, const auto& get_load) {
     const auto get_cost = [&get_load](DataNode& node) {
       const std::size_t excess = std::max(node.copy_count + 1, node.copy_share) - node.copy_share;
-      return std::tuple(!node.is_available, excess, get_load(node), node.copy_count);
+      const bool is_full = node.copy_count >= get_port_block_size(node.record->client_port_count);
+      return std::tuple(!node.is_available, is_full, excess, get_load(node), node.copy_count);
     };
     DataNode* cheapest = nullptr;
     for (auto& [name, node] : nodes_) {

@@ -46,7 +46,7 @@ def main():
             ]
 
         assert not list_failures()
-        cluster.run_command("reshard", "--shards", 8, "--timeout", 60)
+        cluster.run_command("reshard", "--shards", 8, "--close-site-addresses", "--timeout", 60)
         if poll_until(lambda: not list_failures(), 20):
             return True, "the client reaches all 200 keys"
         failures = list_failures()
