@@ -182,12 +182,12 @@ class ClusterCommandBuilder {
           return operations.drain(arguments.site_name.value_or(arguments.node_name),
                                   arguments.site_name.has_value());
         });
-    CLI::App& undrain = add_command(
-        "undrain", "End a drain",
-        [](ClusterOperations& operations, const ClusterArguments& arguments) {
-          return operations.undrain(arguments.site_name.value_or(arguments.node_name),
-                                    arguments.site_name.has_value());
-        });
+    CLI::App& undrain =
+        add_command("undrain", "End a drain",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.undrain(arguments.site_name.value_or(arguments.node_name),
+                                                arguments.site_name.has_value());
+                    });
     for (CLI::App* command : {&drain, &undrain}) {
       CLI::App& selection = *command->add_option_group("Selection")->require_option(1);
       selection.add_option("--node", arguments_->node_name, "One data node or log node");

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "cli/node_environment.h"
+#include "cli/port_reservation.h"
 #include "cli/subcommands.h"
 #include "config/configuration.h"
 #include "io/watcher.h"
@@ -18,6 +19,7 @@ using RunNode = Status (*)(const config::Configuration&, const config::NodeConfi
 struct NodeArguments {
   std::string configuration_path;
   std::string node_name;
+  bool should_reserve_ports = false;
 };
 
 Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode run_node) {
@@ -27,6 +29,7 @@ Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode
                           config::load_configuration(arguments.configuration_path));
   KEELKV_ASSIGN_OR_RETURN(config::NodeConfiguration node,
                           config::find_node(configuration, arguments.node_name, role));
+  if (arguments.should_reserve_ports) return reserve_ports(node);
   set_log_level(configuration.cluster.log_level);
   if (node.machine.empty() && configuration.log.read_mode == ReadMode::kConfirmed) {
     log_warning(
@@ -34,6 +37,7 @@ Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode
         "on every node",
         arguments.configuration_path, node.name);
   }
+  check_port_reservation(node);
   KEELKV_RETURN_IF_ERROR(prepare_node_environment(configuration, node));
   return run_node(configuration, node);
 }
@@ -46,6 +50,9 @@ void configure_node_command(CLI::App& command, config::NodeRole role, RunNode ru
   command.add_option("--name", arguments->node_name, "This node's name in the configuration file")
       ->type_name("NAME")
       ->required();
+  command.add_flag("--reserve-ports", arguments->should_reserve_ports,
+                   "Keep outgoing connections off this node's ports until the next boot, and exit; "
+                   "needs root");
   set_action(command, [=] { return start_node(*arguments, role, run_node); });
 }
 

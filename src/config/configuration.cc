@@ -96,6 +96,16 @@ Result<std::string> read_password_file(const std::filesystem::path& path) {
   return password;
 }
 
+std::vector<PortRange> list_port_ranges(const NodeConfiguration& node) {
+  std::vector<PortRange> ranges = {
+      {"peer_port", node.peer_port, node.role == NodeRole::kLog ? kLogNodePortCount : 1U}};
+  if (node.metrics_port != 0) ranges.push_back({"metrics_port", node.metrics_port, 1});
+  if (node.role == NodeRole::kData) {
+    ranges.push_back({"client_port", node.client_port, node.client_port_count});
+  }
+  return ranges;
+}
+
 std::string_view get_role_name(NodeRole role) { return role == NodeRole::kLog ? "log" : "data"; }
 
 }  // namespace keelkv::config

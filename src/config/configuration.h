@@ -190,4 +190,13 @@ Result<std::string> read_password_file(const std::filesystem::path& path);
 // Returns "log" or "data".
 std::string_view get_role_name(NodeRole role);
 
+struct PortRange {
+  std::string_view key;  // This setting has the first port.
+  std::uint32_t first = 0;
+  std::uint32_t count = 0;
+};
+
+// Returns the ports on which `node` may listen.
+std::vector<PortRange> list_port_ranges(const NodeConfiguration& node);
+
 }  // namespace keelkv::config

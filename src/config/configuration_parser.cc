@@ -173,22 +173,6 @@ void check_node_exposure(TableReader& reader, const NodeConfiguration& node,
   }
 }
 
-struct PortRange {
-  std::string_view key;
-  std::uint32_t first;
-  std::uint32_t count;
-};
-
-std::vector<PortRange> list_port_ranges(const NodeConfiguration& node) {
-  std::vector<PortRange> ranges = {
-      {"peer_port", node.peer_port, node.role == NodeRole::kLog ? kLogNodePortCount : 1U}};
-  if (node.metrics_port != 0) ranges.push_back({"metrics_port", node.metrics_port, 1});
-  if (node.role == NodeRole::kData) {
-    ranges.push_back({"client_port", node.client_port, node.client_port_count});
-  }
-  return ranges;
-}
-
 void check_ports(TableReader& reader, const NodeConfiguration& node,
                  const NodeConfiguration& other) {
   for (const PortRange& range : list_port_ranges(node)) {

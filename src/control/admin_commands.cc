@@ -10,12 +10,12 @@
 #include "base/random.h"
 #include "control/control_node.h"
 #include "control/data_node_sets.h"
+#include "control/planning/draining.h"
 #include "control/planning/planner.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
 #include "control/status_report.h"
-#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -85,7 +85,8 @@ Status reshard(ControlNode& node, const AdminCall& call) {
 
 template <bool kIsDrained>
 Status set_drained(ControlNode& node, const AdminCall& call) {
-  const SetDrained request{call.arguments[1], boost::iequals(call.arguments[0], "site"), kIsDrained};
+  const SetDrained request{call.arguments[1], boost::iequals(call.arguments[0], "site"),
+                           kIsDrained};
   if (!request.is_site && !boost::iequals(call.arguments[0], "node")) {
     return make_error(ErrorCode::kInvalidArgument, "expected NODE or SITE, not {:?}",
                       call.arguments[0].substr(0, kMaxQuotedLength));
@@ -189,8 +190,8 @@ Status fail_over_shard(ControlNode& node, const AdminCall& call) {
   const std::optional<LocatedCopy> primary = view.find_primary(shard->id);
   if (!primary) return make_error(ErrorCode::kUnavailable, "shard {} has no primary", shard->id);
   if (call.arguments.size() == 1) {
-    const CopyRecord* successor =
-        choose_successor(node.get_map(), *shard, *primary->status, view, count_primaries(node.get_map(), view));
+    const CopyRecord* successor = choose_successor(node.get_map(), *shard, *primary->status, view,
+                                                   count_primaries(node.get_map(), view));
     if (successor == nullptr) return make_no_successor_error(shard->id);
     return hand_over_shards(node, {{{shard->id, successor->node}}}, call);
   }
@@ -217,7 +218,8 @@ Status fail_over_node(ControlNode& node, const AdminCall& call) {
     const std::optional<LocatedCopy> primary = view.find_primary(id);
     if (!primary) continue;
     if (primary->node == name) {
-      const CopyRecord* successor = choose_successor(node.get_map(), shard, *primary->status, view, primary_counts);
+      const CopyRecord* successor =
+          choose_successor(node.get_map(), shard, *primary->status, view, primary_counts);
       if (successor == nullptr) return make_no_successor_error(id);
       request.node_by_shard[id] = successor->node;
       ++primary_counts[successor->node];

@@ -50,17 +50,17 @@ struct NodeView {
 
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;
-  bool has_paused = false;  // It has recently stopped for longer than its lease.
+  bool has_paused = false;       // It has recently stopped for longer than its lease.
   bool responds_slowly = false;  // Its SlowNodeMonitor has decided this.
   // The SlowCopyMonitor derives these two from all nodes' delays.
   std::set<ShardId> slow_copies;    // These are or recently were slower than another copy.
   std::set<ShardId> faster_copies;  // A handover to one of these would lower its shard's latency.
 
   // Log nodes only, from the MemberLagMonitor.
-  bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.
-  std::set<ShardId> lagging_logs;  // Its members that stay behind.
+  bool is_behind = false;            // One of its members is seconds behind, perhaps briefly.
+  std::set<ShardId> lagging_logs;    // Its members that stay behind.
   std::set<ShardId> slow_disk_logs;  // Its members for which is_disk_slow() stays true.
-  bool is_slow = false;            // It has or recently had a member of either kind.
+  bool is_slow = false;              // It has or recently had a member of either kind.
 
   // Returns a data node's memory, or a log node's disk space.
   std::uint64_t get_used_bytes() const;

@@ -43,8 +43,10 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void report_resident_memory(std::uint64_t resident_bytes);
   void unload_copy(ShardId shard_id, Lsn min_snapshot_lsn);
   void begin_shutdown();
-  void broadcast(std::string payload, std::size_t max_queued_bytes) {
-    peers_.broadcast(std::move(payload), max_queued_bytes);
+  void broadcast(std::string payload, std::optional<ShardId> shard_id,
+                 std::size_t max_queued_bytes) {
+    peers_.broadcast(std::move(payload), shard_id ? topology_->find_shard(*shard_id) : nullptr,
+                     max_queued_bytes);
   }
   void send_command(CopyCommand command) override;
   void send_to_shard(ShardId shard_id, std::string message);

@@ -66,12 +66,12 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::wait_for_replicas, std::move(wait));
   }
 
-  void broadcast(std::string payload) override {
+  void broadcast(std::string payload, std::optional<ShardId> shard_id) override {
     if (pending_broadcast_bytes_ >= std::min(max_queue_bytes_, kMaxPendingBroadcastBytes)) return;
     const std::size_t size_bytes = payload.size() + kBroadcastOverheadBytes;
     pending_broadcast_bytes_ += size_bytes;
-    loop_.post([this, size_bytes, payload = std::move(payload)]() mutable {
-      node_.broadcast(std::move(payload), max_queue_bytes_);
+    loop_.post([this, size_bytes, shard_id, payload = std::move(payload)]() mutable {
+      node_.broadcast(std::move(payload), shard_id, max_queue_bytes_);
       pending_broadcast_bytes_ -= size_bytes;
     });
   }

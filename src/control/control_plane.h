@@ -125,8 +125,9 @@ class ControlPlane {
 
   virtual void wait_for_replicas(ReplicaWait wait) = 0;
 
-  // Sends `payload` to every other connected data node, in order and at most once.
-  virtual void broadcast(std::string payload) = 0;
+  // Sends `payload` to every other connected data node, in order and at most once. With
+  // `shard_id`, only the nodes with a copy of that shard get it.
+  virtual void broadcast(std::string payload, std::optional<ShardId> shard_id) = 0;
 
   // Passes a slot move's `message` to the primary of `shard_id`, in order and at most once.
   virtual void send_to_shard(ShardId shard_id, std::string message) = 0;

@@ -9,11 +9,11 @@
 #include "config/quantity.h"
 #include "control/archive_holds.h"
 #include "control/data_node_sets.h"
+#include "control/planning/draining.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/upgrading.h"
-#include "control/planning/draining.h"
 #include "control/site_views.h"
 
 namespace keelkv::control {
@@ -301,7 +301,8 @@ class Diagnosis {
                        "run `keelkv quarantine export --discard`, and reapply what is needed");
     }
     if (view.responds_slowly) {
-      add_node_problem(node.name, "it responds much more slowly than other data nodes, or recently did",
+      add_node_problem(node.name,
+                       "it responds much more slowly than other data nodes, or recently did",
                        "check its CPU, memory and network; other copies serve its site's clients "
                        "until it has stayed fast");
     }

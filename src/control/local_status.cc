@@ -130,7 +130,7 @@ NodeStatus LocalStatus::make_empty_status() const {
           .certificate_expiry_time = node_.certificate_expiry_time,
           .path_delays = node_.path_delays,
           .has_paused = node_.has_paused,
-.responds_slowly = node_.responds_slowly};
+          .responds_slowly = node_.responds_slowly};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
@@ -142,7 +142,8 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   node.certificate_expiry_time = status.certificate_expiry_time;
   node.is_shutting_down = status.is_shutting_down;
   node.has_paused = status.has_paused;
-  is_urgent |= std::exchange(node.responds_slowly, status.responds_slowly) != status.responds_slowly;
+  is_urgent |=
+      std::exchange(node.responds_slowly, status.responds_slowly) != status.responds_slowly;
   node.path_delays = std::move(status.path_delays);
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;

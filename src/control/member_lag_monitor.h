@@ -21,8 +21,8 @@ class MemberLagMonitor {
   // A member is lagging once it has been behind for `lag_timeout` without halving its lag.
   explicit MemberLagMonitor(Duration lag_timeout) : lag_timeout_(lag_timeout) {}
 
-  // Sets NodeView::is_behind, lagging_logs, slow_disk_logs and is_slow, and ClusterView::log_bytes_per_second. Call
-  // it several times per kSampleInterval.
+  // Sets NodeView::is_behind, lagging_logs, slow_disk_logs and is_slow, and
+  // ClusterView::log_bytes_per_second. Call it several times per kSampleInterval.
   void update_view(ClusterView& view, MonotonicTime now);
 
  private:

@@ -175,7 +175,8 @@ void PeerConnections::set_link_monitored(const std::string& node, bool is_monito
   }
 }
 
-void PeerConnections::broadcast(std::string payload, std::size_t max_queued_bytes) {
+void PeerConnections::broadcast(std::string payload, const ShardRoute* route,
+                                std::size_t max_queued_bytes) {
   const std::size_t node_count = std::ranges::count(
       peers_, NodeRole::kData, [](const auto& entry) { return entry.second.record.role; });
   Broadcast message{.payload = std::move(payload)};
@@ -185,6 +186,7 @@ void PeerConnections::broadcast(std::string payload, std::size_t max_queued_byte
   std::map<std::string, std::vector<std::string>> targets_by_hop;
   for (const auto& [name, peer] : peers_) {
     if (peer.record.role != NodeRole::kData) continue;
+    if (route != nullptr && route->find_copy(name) == nullptr) continue;
     const std::string next_hop = get_next_hop(name);
     std::vector<std::string>& targets = targets_by_hop[next_hop];
     if (next_hop != name) targets.push_back(name);

@@ -44,8 +44,9 @@ class PeerConnections {
 
   // These drop the message for a data node that is unreachable or too far behind.
   void send_message(const std::string& node, const ClientMessage& message);
-  // Skips each data node for which its share of `max_queued_bytes` is queued.
-  void broadcast(std::string payload, std::size_t max_queued_bytes);
+  // Sends to the copies of `route`, or to all data nodes if that is null. Skips each node for which
+  // its share of `max_queued_bytes` is queued.
+  void broadcast(std::string payload, const ShardRoute* route, std::size_t max_queued_bytes);
   // Passes `message` to its target nodes. Returns false if a later message has arrived before it.
   bool accept_broadcast(Broadcast& message);
 

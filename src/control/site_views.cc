@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "io/endpoint.h"
 #include "control/planning/draining.h"
+#include "io/endpoint.h"
 
 namespace keelkv::control {
 namespace {
@@ -89,10 +89,15 @@ class SiteViewBuilder {
     const bool is_usable = is_isolated_ ? copy.node_name != own_name_
                                         : copy.is_serving && view_.is_available(copy.node_name);
     // Release 0.4 would redirect the clients back to a slow node.
-    const bool is_slow = view_.get_node(copy.node_name).responds_slowly &&
-                         map_.get_version() >= ClusterVersion::k4;
-    return {layout_.get_port_offset(copy.node_name, site) == 0, !is_usable, !copy.is_reachable, is_slow, is_drained(map_, copy.node_name),
-            copy.site != site, map_.shards.at(route.id).find_copy(copy.node_name)->is_leaving};
+    const bool is_slow =
+        view_.get_node(copy.node_name).responds_slowly && map_.get_version() >= ClusterVersion::k4;
+    return {layout_.get_port_offset(copy.node_name, site) == 0,
+            !is_usable,
+            !copy.is_reachable,
+            is_slow,
+            is_drained(map_, copy.node_name),
+            copy.site != site,
+            map_.shards.at(route.id).find_copy(copy.node_name)->is_leaving};
   }
 
   ShardRoute make_entry(const ShardRoute& route, CopyAddress copy,

@@ -62,9 +62,10 @@ std::vector<std::string> SlowNodeMonitor::check_delays(const ClusterMap& map,
   };
   if (was_suspect && std::ranges::any_of(reference_nodes, is_faster)) {
     if (!was_slow) {
-      recovery_duration_ = now < recovery_time_ + kHistoryRetention
-                               ? std::min(kRecoveryFactor * recovery_duration_, kMaxRecoveryDuration)
-                               : kMinRecoveryDuration;
+      recovery_duration_ =
+          now < recovery_time_ + kHistoryRetention
+              ? std::min(kRecoveryFactor * recovery_duration_, kMaxRecoveryDuration)
+              : kMinRecoveryDuration;
     }
     recovery_time_ = now + recovery_duration_;
   }

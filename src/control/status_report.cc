@@ -4,11 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "control/archive_holds.h"
+#include "control/planning/draining.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/site_views.h"
 #include "io/endpoint.h"
-#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {

@@ -93,7 +93,7 @@ struct Topology {
   // are no shards and no settings then, and `users` are those of the part of the system log that
   // this node has read.
   bool is_initialized = false;
-  bool is_member = false;  // The cluster map lists this node, with its peer address.
+  bool is_member = false;        // The cluster map lists this node, with its peer address.
   bool responds_slowly = false;  // See SlowNodeMonitor.
   std::string cluster_id;
   ClusterVersion cluster_version = kOldestClusterVersion;

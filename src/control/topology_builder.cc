@@ -4,11 +4,11 @@
 
 #include "base/checksum.h"
 #include "control/election_order.h"
+#include "control/planning/draining.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/shard_announcer.h"
 #include "control/site_views.h"
-#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -154,14 +154,14 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
 
     std::vector<std::string>& order = election_orders.at(id);
     const std::uint32_t preference_rank = get_rank(order, self.name);
-    std::ranges::stable_partition(order, [&map](const auto& node) { return !is_drained(map, node); });
+    std::ranges::stable_partition(order,
+                                  [&map](const auto& node) { return !is_drained(map, node); });
 
     const CopyRecord* copy = shard.find_copy(self.name);
     if (copy == nullptr || !topology.is_member || shard.state != ShardState::kActive) continue;
-    topology.local_copies.push_back({id, copy->port_index, preference_rank,
-                                     get_election_rank(order, route, self.name),
-                                     list_log_addresses(map, map.logs.at(id)),
-                                     shard.initial_slots});
+    topology.local_copies.push_back(
+        {id, copy->port_index, preference_rank, get_election_rank(order, route, self.name),
+         list_log_addresses(map, map.logs.at(id)), shard.initial_slots});
   }
   topology.next_move_id = map.cluster.next_move_id;
   topology.moving_slots = list_moving_slots(map);

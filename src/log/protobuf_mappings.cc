@@ -11,8 +11,8 @@ KEELKV_MAP_STRUCT(log::LogNodeStatusRequest, LogNodeStatusRequest, required_vers
                   member_shards, is_map_unconfirmed);
 KEELKV_MAP_STRUCT(log::LogNodeStatus, LogNodeStatus, disk_used_bytes, disk_capacity_bytes,
                   is_disk_full, damaged_file_count, shards, held_shards, certificate_expiry_time,
-                  quarantined_log_count, stored_bytes, sync_latency, release, supported_version, stored_version,
-                  outdated_peers, cluster_id, archive_holds, unarchived_lsns,
+                  quarantined_log_count, stored_bytes, sync_latency, release, supported_version,
+                  stored_version, outdated_peers, cluster_id, archive_holds, unarchived_lsns,
                   required_snapshot_lsns);
 
 KEELKV_MAP_STRUCT(log::SegmentDescriptor, SegmentDescriptor, file_id, first_lsn, last_lsn,

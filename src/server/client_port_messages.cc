@@ -91,7 +91,7 @@ void ClientPort::send_messages(std::vector<Message> messages) {
     } else if (message.scope == MessageScope::kSitePorts) {
       deliver_forwarded_event(std::move(message));
     } else {
-      worker_.broadcast_message(std::move(message));
+      worker_.broadcast_message(std::move(message), find_shard());
     }
   }
 }

@@ -159,23 +159,25 @@ void Worker::set_has_subscribers(ClientPort& port, bool has_subscribers) {
   has_subscribers_ = !ports_with_subscribers_.empty();
 }
 
-void Worker::broadcast_message(Message message) {
+void Worker::broadcast_message(Message message, const shard::Shard* source_shard) {
   for (ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
-  outgoing_message_bytes_ += message.channel.size() + message.payload.size();
-  outgoing_messages_.push_back(std::move(message));
-  outgoing_message_bytes_ < kMaxBroadcastBytes ? broadcast_hook_.schedule() : flush_broadcasts();
+  outgoing_messages_.add_message(
+      std::move(message), source_shard ? std::optional(source_shard->get_id()) : std::nullopt,
+      *get_state().topology);
+  outgoing_messages_.get_size_bytes() < kMaxBroadcastBytes ? broadcast_hook_.schedule()
+                                                           : flush_broadcasts();
 }
 
 void Worker::flush_broadcasts() {
   broadcast_hook_.cancel();
-  outgoing_message_bytes_ = 0;
-  const auto messages =
-      std::make_shared<const std::vector<Message>>(std::exchange(outgoing_messages_, {}));
-  std::string payload = encode(*messages);
-  for (Worker* worker : node_.workers) {
-    if (worker != this) worker->post_messages(messages, payload.size());
+  for (OutgoingMessages::Batch& batch : outgoing_messages_.take_batches()) {
+    const auto messages = std::make_shared<const std::vector<Message>>(std::move(batch.messages));
+    std::string payload = encode(*messages);
+    for (Worker* worker : node_.workers) {
+      if (worker != this) worker->post_messages(messages, payload.size());
+    }
+    node_.control_plane->broadcast(std::move(payload), batch.shard_id);
   }
-  node_.control_plane->broadcast(std::move(payload));
 }
 
 void Worker::post_messages(const std::shared_ptr<const std::vector<Message>>& messages,

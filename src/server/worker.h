@@ -17,6 +17,7 @@
 #include "server/memory/compression_job.h"
 #include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
+#include "server/outgoing_messages.h"
 #include "server/shared_state.h"
 #include "server/worker_scheduler.h"
 #include "server/worker_shutdown.h"
@@ -64,7 +65,7 @@ class Worker {
   WorkerShutdown* find_shutdown() const { return shutdown_.get(); }
 
   // Sends `message` to the subscribers of all workers and nodes at the end of the iteration.
-  void broadcast_message(Message message);
+  void broadcast_message(Message message, const shard::Shard* source_shard);
   void set_has_subscribers(ClientPort& port, bool has_subscribers);
 
   NodeContext& get_node() const { return node_; }
@@ -106,8 +107,7 @@ class Worker {
   Histogram commit_latency_;
 
   io::IterationHook broadcast_hook_;
-  std::vector<Message> outgoing_messages_;
-  std::size_t outgoing_message_bytes_ = 0;
+  OutgoingMessages outgoing_messages_;
   std::set<ClientPort*> ports_with_subscribers_;
   std::atomic<bool> has_subscribers_ = false;
   std::atomic<bool> is_subscriber_close_posted_ = false;

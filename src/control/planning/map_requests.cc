@@ -7,11 +7,11 @@
 #include "base/overloaded.h"
 #include "control/accepted_delays.h"
 #include "control/data_node_sets.h"
+#include "control/planning/draining.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/upgrading.h"
-#include "control/planning/draining.h"
 #include "control/site_views.h"
 
 namespace keelkv::control {

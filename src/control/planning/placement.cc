@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "control/shard_ids.h"
 #include "control/planning/draining.h"
+#include "control/shard_ids.h"
 
 namespace keelkv::control {
 namespace {
@@ -196,13 +196,14 @@ void Placement::count_copy(const ShardRecord& shard, const CopyRecord& copy) {
 bool Placement::can_receive(const NodeRecord& node, NodeRole role, std::uint64_t size_bytes) const {
   const NodeTotals& totals = totals_.at(node.name);
   const double limit_bytes = kMaxFillRatio * view_.get_node(node.name).capacity_bytes;
-  return node.role == role && !node.is_leaving && view_.is_available(node.name) && !is_drained(map_, node.name) &&
-         totals.incoming_count < kMaxIncomingTransfersPerNode &&
+  return node.role == role && !node.is_leaving && view_.is_available(node.name) &&
+         !is_drained(map_, node.name) && totals.incoming_count < kMaxIncomingTransfersPerNode &&
          totals.size_bytes + size_bytes <= limit_bytes;
 }
 
 std::pair<bool, std::size_t> Placement::get_log_node_cost(const NodeRecord& node) const {
-  return {!view_.get_node(node.name).keeps_up() || is_drained(map_, node.name), totals_.at(node.name).item_count};
+  return {!view_.get_node(node.name).keeps_up() || is_drained(map_, node.name),
+          totals_.at(node.name).item_count};
 }
 
 bool Placement::has_free_port(const NodeRecord& node) const {

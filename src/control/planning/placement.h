@@ -25,7 +25,8 @@ class Placement {
   // nodes may already have a log with the old ID and the old membership.
   Status replace_uncreated_shard(ShardId shard_id);
 
-  // Returns whether `node` is reachable, staying and not drained, and has room for the copy or log member now.
+  // Returns whether `node` is reachable, staying and not drained, and has room for the copy or log
+  // member now.
   bool can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const;
   bool can_receive_log(const NodeRecord& node, ShardId shard_id) const;
   // Returns whether `node` also has room for what that log and its own will soon append.

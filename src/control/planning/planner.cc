@@ -4,13 +4,13 @@
 
 #include "control/accepted_delays.h"
 #include "control/data_node_sets.h"
+#include "control/planning/draining.h"
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
-#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {
@@ -55,7 +55,7 @@ std::optional<CopyCommand> plan_handover(const ClusterMap& map, const ShardRecor
 
 // Spreads the shards of slow or drained primaries over the other nodes.
 void plan_primary_evacuations(const ClusterMap& map, const ClusterView& view,
-                                 std::vector<CopyCommand>& commands) {
+                              std::vector<CopyCommand>& commands) {
   std::map<std::string, std::size_t> primary_counts;
   for (const auto& [name, node] : view.nodes) {
     primary_counts[name] = std::ranges::count_if(
@@ -69,7 +69,8 @@ void plan_primary_evacuations(const ClusterMap& map, const ClusterView& view,
       if (!primary || primary->node != name || !map.shards.contains(id)) continue;
       const CopyRecord* successor =
           choose_successor(map, map.shards.at(id), *primary->status, view, primary_counts);
-      if (successor == nullptr || (!is_node_drained && !view.is_copy_faster(successor->node, id))) continue;
+      if (successor == nullptr || (!is_node_drained && !view.is_copy_faster(successor->node, id)))
+        continue;
       ++primary_counts[successor->node];
       commands.push_back({name, id, HandOver{primary->status->epoch, successor->node}});
     }
@@ -124,8 +125,8 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
   return commands;
 }
 
-const CopyRecord* choose_successor(const ClusterMap& map, const ShardRecord& shard, const CopyStatus& primary,
-                                   const ClusterView& view,
+const CopyRecord* choose_successor(const ClusterMap& map, const ShardRecord& shard,
+                                   const CopyStatus& primary, const ClusterView& view,
                                    const std::map<std::string, std::size_t>& primary_counts) {
   const auto get_cost = [&](const CopyRecord& copy) {
     const auto count = primary_counts.find(copy.node);
@@ -135,7 +136,8 @@ const CopyRecord* choose_successor(const ClusterMap& map, const ShardRecord& sha
   };
   const CopyRecord* successor = nullptr;
   for (const CopyRecord& copy : shard.copies) {
-    if (copy.is_leaving || is_drained(map, copy.node) || !view.can_take_over(copy.node, primary)) continue;
+    if (copy.is_leaving || is_drained(map, copy.node) || !view.can_take_over(copy.node, primary))
+      continue;
     if (successor == nullptr || get_cost(copy) < get_cost(*successor)) successor = &copy;
   }
   return successor;

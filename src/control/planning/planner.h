@@ -17,8 +17,8 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
 // Returns the node that should take `shard` over from `primary`: the preferred one if it can, or
 // else the one with the fewest primaries in `primary_counts`. A slow copy comes last. Returns
 // nullptr if none can.
-const CopyRecord* choose_successor(const ClusterMap& map, const ShardRecord& shard, const CopyStatus& primary,
-                                   const ClusterView& view,
+const CopyRecord* choose_successor(const ClusterMap& map, const ShardRecord& shard,
+                                   const CopyStatus& primary, const ClusterView& view,
                                    const std::map<std::string, std::size_t>& primary_counts = {});
 
 }  // namespace keelkv::control

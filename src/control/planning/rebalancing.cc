@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "control/archive_holds.h"
-#include "control/planning/placement.h"
 #include "control/planning/draining.h"
+#include "control/planning/placement.h"
 
 namespace keelkv::control {
 namespace {
@@ -94,8 +94,9 @@ class RebalancingPlanner {
     const auto is_placed = [this](const auto& entry) {
       const auto& [id, shard] = entry;
       const std::optional<LocatedCopy> primary = view_.find_primary(id);
-      return primary && (primary->node == shard.preferred_node || is_drained(map_, shard.preferred_node) ||
-                         view_.is_copy_slow(shard.preferred_node, id));
+      return primary &&
+             (primary->node == shard.preferred_node || is_drained(map_, shard.preferred_node) ||
+              view_.is_copy_slow(shard.preferred_node, id));
     };
     if (std::ranges::all_of(map_.shards, is_placed)) editor_.set_rebalancing(false);
   }

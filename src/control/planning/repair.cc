@@ -4,9 +4,9 @@
 
 #include "control/archive_holds.h"
 #include "control/data_node_sets.h"
+#include "control/planning/draining.h"
 #include "control/planning/placement.h"
 #include "control/planning/slot_repair.h"
-#include "control/planning/draining.h"
 
 namespace keelkv::control {
 namespace {

@@ -26,7 +26,8 @@ class LayoutPlanner {
     std::map<std::string, std::size_t> node_counts;
     for (const auto& [name, node] : map.nodes) {
       if (node.role != config::NodeRole::kData) continue;
-      nodes_[name] = {.record = &node, .is_available = view.is_available(name) && !is_drained(map, name)};
+      nodes_[name] = {.record = &node,
+                      .is_available = view.is_available(name) && !is_drained(map, name)};
       node_counts[node.site] += node.is_leaving ? 0 : 1;
       site_primary_counts_[node.site] = 0;
     }
@@ -84,7 +85,8 @@ class LayoutPlanner {
     return layout.nodes.empty() ? site == layout.primary_site : !layout.nodes.contains(site);
   }
 
-  // Prefers an available node with free site ports and below its share of copies, and among those the lowest `get_load`.
+  // Prefers an available node with free site ports and below its share of copies, and among those
+  // the lowest `get_load`.
   Result<DataNode*> place_copy(ShardLayout& layout, const auto& get_load) {
     const auto get_cost = [&get_load](DataNode& node) {
       const std::size_t excess = std::max(node.copy_count + 1, node.copy_share) - node.copy_share;

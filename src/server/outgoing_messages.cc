@@ -1,0 +1,38 @@
+#include "server/outgoing_messages.h"
+
+namespace keelkv::server {
+namespace {
+
+// During a resharding, the gateways of other shards may serve a channel too; see
+// Router::serves_channels().
+bool has_subscribers_only_on(ShardId shard_id, const Message& message,
+                             const control::Topology& topology) {
+  if (message.scope != MessageScope::kShard || !topology.growing_shards.empty()) return false;
+  const Slot slot = get_key_slot(message.channel);
+  const control::ShardRoute* const owner = topology.find_slot_owner(slot);
+  return owner != nullptr && owner->id == shard_id && !topology.moving_slots[slot];
+}
+
+}  // namespace
+
+void OutgoingMessages::add_message(Message message, std::optional<ShardId> source_shard_id,
+                                   const control::Topology& topology) {
+  size_bytes_ += message.channel.size() + message.payload.size();
+  if (source_shard_id && !cluster_message_sources_.contains(*source_shard_id) &&
+      has_subscribers_only_on(*source_shard_id, message, topology)) {
+    return shard_messages_[*source_shard_id].push_back(std::move(message));
+  }
+  if (source_shard_id) cluster_message_sources_.insert(*source_shard_id);
+  cluster_messages_.push_back(std::move(message));
+}
+
+std::vector<OutgoingMessages::Batch> OutgoingMessages::take_batches() {
+  std::vector<Batch> batches;
+  batches.reserve(shard_messages_.size() + 1);
+  for (auto& [id, messages] : shard_messages_) batches.push_back({id, std::move(messages)});
+  if (!cluster_messages_.empty()) batches.push_back({std::nullopt, std::move(cluster_messages_)});
+  *this = {};
+  return batches;
+}
+
+}  // namespace keelkv::server
