@@ -27,6 +27,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [snapshots.md](snapshots.md): A snapshot scans the keys and writes each one before its first change, without `fork()`.
 - [snapshot-load.md](snapshot-load.md): A large snapshot is read over up to 32 connections, and from both other sites if its own has none.
 - [snapshot-storage.md](snapshot-storage.md): Log nodes pace snapshot I/O, and converge on the newest snapshot by comparing with each other.
+- [one-record-decoder.md](one-record-decoder.md): Records have one decoder, and committed changes one reader below the server.
 
 ## Site addresses
 
@@ -105,6 +106,11 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [protobuf-classes.md](protobuf-classes.md): Structs map to the generated Protobuf classes by name, and a mismatch fails to compile.
 - [host-names.md](host-names.md): A node uses the last address of a name at once, and refreshes it in the background.
 - [secrets-and-certificates.md](secrets-and-certificates.md): Any TLS option selects TLS, and the alerts that could not fire were corrected.
+- [version-floor.md](version-floor.md): A rolling upgrade needs a finalized 0.4.0, and older data rises to cluster version 3 after a full stop.
+- [tls-reconnect-storms.md](tls-reconnect-storms.md): A bounded queue finishes the handshakes that it has begun, sessions resume, and operators can connect at `max_clients`.
+- [slow-gateways.md](slow-gateways.md): A slow data node gives up its site's clients, and a slow log disk its members.
+- [draining.md](draining.md): A drained node gets no primaries, gateways or replacements, and a returning site waits for all its machines.
+- [shard-message-routing.md](shard-message-routing.md): `SPUBLISH` goes only to the nodes with a copy of its shard.
 
 ## Backup and migration
 
@@ -115,6 +121,11 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [live-migration.md](live-migration.md): The first live migration followed its source as a replica, and kept its state in ordinary keys.
 - [migration-load.md](migration-load.md): The first load overlaps the transfer and builds hashes at once, but misses 200 MB/s.
 - [migration-state.md](migration-state.md): A migration is now a fenced state of the cluster, which refuses other writes.
+- [durable-trim-holds.md](durable-trim-holds.md): Each archive has a durable hold on the log, which the log nodes copy from each other.
+- [archive-parity.md](archive-parity.md): A parity object repairs one damaged archive object of each group.
+- [whole-restore-lock.md](whole-restore-lock.md): A whole restore refuses clients and replaces everything, so no resend applies twice and no later key stays.
+- [archived-users.md](archived-users.md): The catalog records users and settings, and a restore applies them before it lets clients in.
+- [timestamps-before-a-failover.md](timestamps-before-a-failover.md): A new primary marks its first entry, so a restore distrusts the last timestamps of a failed one.
 
 ## Testing and reviews
 
@@ -179,8 +190,8 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [copy-caught-up-with-empty-member.md](copy-caught-up-with-empty-member.md): A starting copy served an empty state.
 - [corrupt-only-snapshot.md](corrupt-only-snapshot.md): A corrupt snapshot blocked the rebuild from three complete logs.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
-- [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepts a revoked password for diagnosis (open).
-- [cut-off-node-omits-new-shard.md](cut-off-node-omits-new-shard.md): Open: a cut-off node reports a topology without the new shards.
+- [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepted a revoked password for diagnosis.
+- [cut-off-node-omits-new-shard.md](cut-off-node-omits-new-shard.md): A cut-off node reported a topology without the new shards.
 - [cut-off-replica-keeps-client-cache.md](cut-off-replica-keeps-client-cache.md): A replica that was cut off left client caches stale.
 - [cutover-deadline.md](cutover-deadline.md): A cutover kept the source paused beyond its timeout.
 - [cutover-empty-warning.md](cutover-empty-warning.md): A cutover's warning named neither the node nor the cause.
@@ -201,6 +212,9 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
 - [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
+- [keyless-command-waits-during-move.md](keyless-command-waits-during-move.md): A command for the whole shard missed the slots that moved while it waited.
+- [request-path-errors.md](request-path-errors.md): Six bugs of the request path, among them a message from a refused transaction.
+- [safe-restart-discards-only-copy.md](safe-restart-discards-only-copy.md): `status` called the only holder of a write safe to restart.
 - [sanitizer-test-failures.md](sanitizer-test-failures.md): two tests failed by chance under ThreadSanitizer.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
 - [disputed-entry-time.md](disputed-entry-time.md): A restore trusted the earlier of two clocks.
@@ -329,6 +343,11 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
 - [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
 - [removed-shard-released-before-upload.md](removed-shard-released-before-upload.md): The backup released a removed shard's log before its upload.
+- [shared-authority.md](shared-authority.md): With one certificate authority, an application's certificate had peer access.
+- [source-clock-offset.md](source-clock-offset.md): A live migration lost data if the source's clock had an offset.
+- [thread-stacks-and-limits.md](thread-stacks-and-limits.md): Small stacks crashed nodes, and a limit on tasks froze them.
+- [unconfirmed-node-accepts-revoked-password.md](unconfirmed-node-accepts-revoked-password.md): Nodes that could not confirm their users accepted revoked passwords.
+- [unusable-exports.md](unusable-exports.md): An export failed on a FUSE mount, and Redis 8.10 refused another.
 - [write-during-whole-restore.md](write-during-whole-restore.md): A write with a token during a whole restore was lost or applied twice.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
 - [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
