@@ -116,7 +116,8 @@ def main() -> None:
     with start_keelkv(uses_tls=True) as server:
         address = server.cluster.wait_for_primary()["address"]
         options: dict[str, Any] = {"workload": "strings", "connections": 64, "threads": 1}
-        options = load_data(server, **options)
+        # Without pipelining, the generator would queue once a request takes over 6 ms.
+        options = load_data(server, pipeline=16, **options)
         with (
             start_bench(server, rate=10_000, duration=300, report_interval=0.5, **options) as bench,
             ProcessPoolExecutor(process_count, get_context("spawn")) as executor,

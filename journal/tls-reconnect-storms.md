@@ -28,6 +28,11 @@ At `max_clients`, which waiting connections count toward, `cluster status` was r
 | 0.4.0 | 4,084 | 48,050 | Stopped at 45 s | 7.7, 104, 4,105 ms |
 | Now | 12,000 | 12,635 | 15.4 s | 9.4, 44, 155 ms |
 
+Those runs had an unpipelined load beside the storm. At a load average of 140 to 170, two of three such runs had a p99 of 5 s and timeouts, and took 41 s and over 45 s (9,891 clients; a tracer was attached briefly).
+In the third, the worker waited for a core half of the time and for a lock 2% of it. 64 unpipelined connections cannot carry 10,000 requests/s once each takes 6 ms, which is the probable cause.
+The benchmark now pipelines. Two runs at a load average of 105 to 120 took 30 s and 20 s, without errors, and the other clients' p99 rose 2.0 and 3.0 times.
+The worker still accepts the connections and creates their `SSL` objects.
+
 With RSA-4096 and the node on one core, 0 to 18 of 2,000 clients had connected in 90 s. All now do in 22 s, with 8,188 attempts; without a timeout they had needed 28 s.
 Those clients offer no tickets. The changes were not measured one by one.
 
