@@ -25,7 +25,8 @@ That takes a scanner of 30 lines for quotes and comments, which the earlier fix 
 | Offload thread | The worker waited, with all its shards | A timer retries. Only that shard waits. |
 | `ReadAhead` | Waited for all readers, of which none could end | The caller reads in place of each missing thread. |
 | `start_async` | Waited | The function runs on the thread that awaits its result. It is held by a shared pointer, because libstdc++ moves from it before it falls back. |
+| `export` and `import` | Aborted | They work without further threads. A live migration, which cannot, fails with an error. |
 
-**Tests.** `process/unlimited_stack_lets_script_crash_nodes`, `process/thread_limit_freezes_data_node`, `ThreadLimit.*`, `NestingLimit.*`.
+**Tests.** `process/unlimited_stack_lets_script_crash_nodes`, `process/thread_limit_freezes_data_node`, `process/thread_limit_aborts_export`, `ThreadLimit.*`, `NestingLimit.*`.
 
 **Cost.** None without a limit. A worker that closes a copy whose slow script has no thread yet still waits for one.

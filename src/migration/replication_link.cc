@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "rdb/mapped_file.h"
 #include "resp/numbers.h"
+#include "base/thread_start.h"
 
 namespace keelkv::migration {
 namespace {
@@ -65,7 +66,7 @@ Result<ReplicationLink::StreamStart> ReplicationLink::start_stream(
       replication_id.empty()
           ? client::Command{"PSYNC", "?", "-1"}
           : client::Command{"PSYNC", replication_id, std::to_string(offset + 1)});
-  receiver_ = std::jthread([this](const std::stop_token& stop_token) { run_receiver(stop_token); });
+  KEELKV_ASSIGN_OR_RETURN(receiver_, try_start_thread([this](const std::stop_token& stop_token) { run_receiver(stop_token); }));
 
   KEELKV_ASSIGN_OR_RETURN(const std::string line, read_line());
   const std::vector<std::string> words = absl::StrSplit(line, ' ');

@@ -10,6 +10,7 @@
 #include "migration/stream_reader.h"
 #include "migration/translator.h"
 #include "transfer/parallel_reader.h"
+#include "base/thread_start.h"
 
 namespace keelkv::migration {
 namespace {
@@ -101,7 +102,7 @@ ShardFollower::ShardFollower(const Options& options, std::uint64_t owner_id, Sou
       counters_(counters),
       source_(limit_timeout(options.source, kSourceTimeout)),
       target_(options.target),
-      result_(std::async(std::launch::async, [this] { return run_sessions(); })) {}
+      result_(start_async([this] { return run_sessions(); })) {}
 
 std::optional<std::int64_t> ShardFollower::get_applied_offset() const {
   const std::int64_t offset = applied_offset_;
@@ -109,7 +110,11 @@ std::optional<std::int64_t> ShardFollower::get_applied_offset() const {
 }
 
 Status ShardFollower::poll_status() {
-  return result_.wait_for(0s) == std::future_status::ready ? result_.get() : Status();
+  const std::future_status state = result_.wait_for(0s);
+  if (state == std::future_status::deferred) {
+    return make_error(ErrorCode::kUnavailable, "cannot start a thread to follow a source shard");
+  }
+  return state == std::future_status::ready ? result_.get() : Status();
 }
 
 void ShardFollower::print_event(std::string_view text) const {

@@ -8,6 +8,7 @@
 #include "rdb/paged_key_writer.h"
 #include "transfer/cluster_contents.h"
 #include "transfer/library_check.h"
+#include "base/thread_start.h"
 
 namespace keelkv::transfer {
 namespace {
@@ -58,7 +59,7 @@ Result<bool> export_large_key(client::ClusterClient& client, rdb::FileWriter& wr
     // The server encodes the next page while this thread converts the current one.
     std::future<Result<resp::Reply>> next_page;
     if (page.elements[0].text != "0") {
-      next_page = std::async(std::launch::async, read_page, page.elements[0].text);
+      next_page = start_async(std::bind_front(read_page, page.elements[0].text));
     }
     KEELKV_RETURN_IF_ERROR(key_writer.add_page(page.elements[1].text));
     if (!next_page.valid()) {

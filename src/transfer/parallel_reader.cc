@@ -9,6 +9,7 @@
 
 #include "base/types.h"
 #include "rdb/file_reader.h"
+#include "base/thread_start.h"
 
 namespace keelkv::transfer {
 namespace {
@@ -160,7 +161,7 @@ Status read_in_parallel(const rdb::GrowingFile& file, const ParallelReadOptions&
       [&](rdb::FilePart part) {
         queue.add_part(std::move(part));
         if (threads.size() < options.thread_count)
-          threads.push_back(std::async(std::launch::async, read_parts, threads.size()));
+          threads.push_back(start_async(std::bind_front(read_parts, threads.size())));
       },
       options.allows_slot_imports);
   queue.close();
