@@ -3,10 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include "base/thread_start.h"
 #include "base/types.h"
 #include "rdb/mapped_file.h"
 #include "resp/numbers.h"
-#include "base/thread_start.h"
 
 namespace keelkv::migration {
 namespace {
@@ -66,7 +66,9 @@ Result<ReplicationLink::StreamStart> ReplicationLink::start_stream(
       replication_id.empty()
           ? client::Command{"PSYNC", "?", "-1"}
           : client::Command{"PSYNC", replication_id, std::to_string(offset + 1)});
-  KEELKV_ASSIGN_OR_RETURN(receiver_, try_start_thread([this](const std::stop_token& stop_token) { run_receiver(stop_token); }));
+  KEELKV_ASSIGN_OR_RETURN(receiver_, try_start_thread([this](const std::stop_token& stop_token) {
+                            run_receiver(stop_token);
+                          }));
 
   KEELKV_ASSIGN_OR_RETURN(const std::string line, read_line());
   const std::vector<std::string> words = absl::StrSplit(line, ' ');

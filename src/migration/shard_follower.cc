@@ -1,6 +1,7 @@
 #include "migration/shard_follower.h"
 
 #include "base/injection.h"
+#include "base/thread_start.h"
 #include "commands/argument_parsing.h"
 #include "migration/replication_link.h"
 #include "migration/slot_move_monitor.h"
@@ -10,7 +11,6 @@
 #include "migration/stream_reader.h"
 #include "migration/translator.h"
 #include "transfer/parallel_reader.h"
-#include "base/thread_start.h"
 
 namespace keelkv::migration {
 namespace {

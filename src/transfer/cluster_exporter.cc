@@ -5,10 +5,10 @@
 #include <set>
 #include <string>
 
+#include "base/thread_start.h"
 #include "rdb/paged_key_writer.h"
 #include "transfer/cluster_contents.h"
 #include "transfer/library_check.h"
-#include "base/thread_start.h"
 
 namespace keelkv::transfer {
 namespace {

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <vector>
 
+#include "base/thread_start.h"
 #include "base/types.h"
 #include "rdb/file_reader.h"
-#include "base/thread_start.h"
 
 namespace keelkv::transfer {
 namespace {

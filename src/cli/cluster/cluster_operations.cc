@@ -474,6 +474,12 @@ Result<bool> ClusterOperations::recover_selection(const Json& status, const Json
   if (required_nodes.empty()) return false;
   if (shard_id) KEELKV_RETURN_IF_ERROR(check_unselected_shards(status, *shard_id));
   print_text(kDataLossWarning);
+  for (const Json& node : status.at("nodes")) {
+    if (node.at("role") != "data" || node.at("is_reachable")) continue;
+    print_text(
+        fmt::format("Data node {} is unreachable. Writes that only it holds would be lost.\n",
+                    node.at("name").get<std::string>()));
+  }
   if (!accepts_data_loss) {
     if (shards.empty())
       print_text("The other shards are known only once the system shard serves.\n");

@@ -78,8 +78,11 @@ class RepairPlanner {
   bool is_replaced(const ShardRecord& shard, const CopyRecord& copy) const {
     if (!copy.is_leaving) return false;
     if (shard.state == ShardState::kCreating) return true;
-    if (!input_.view.get_node(copy.node).is_reachable) return must_evacuate(copy.node);
     const std::optional<LocatedCopy> primary = input_.view.find_primary(shard.id);
+    // Until an election succeeds, a failed node's memory may have the only copy of a write.
+    if (!input_.view.get_node(copy.node).is_reachable) {
+      return primary ? must_evacuate(copy.node) : map_.nodes.at(copy.node).is_leaving;
+    }
     if (!primary || primary->node == copy.node) return false;
     const CopyStatus* const status = input_.view.find_copy(copy.node, shard.id);
     if (status != nullptr && status->is_forwarding) return false;
