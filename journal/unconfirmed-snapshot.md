@@ -42,6 +42,17 @@ previous snapshot and replays the log up to the cut. If the ordered digests diff
 | Keep the previous snapshot and its log until a replica has matched | A new replica loads the newest snapshot, so it confirms nothing. It would also need a new format on the log nodes. |
 | Replay one partition at a time, in a sixteenth of the memory | A record can rename a key across partitions, and the log would be read 16 times. |
 
+## The second copy exceeded the memory limit
+
+An independent model tester took a node to 132% of `max_memory` in two ways, neither of which release 0.4 had. The replay looked at the budget only between records.
+
+| Case | Peak | Fix |
+|---|---|---|
+| The log node goes silent, and clients fill the memory during the 30 s timeout | 132% | A blocking peer call polls `PeerContext::should_cancel` every 5 ms. A check on the replay's own thread would miss the threads that read ahead. |
+| One record builds a value of 200 MiB that a later one deletes | 126% | The replay and the load run under a `WorkMonitor`, which reserves before each large allocation. |
+
+`memory/stalled_snapshot_check_exceeds_max_memory` and `memory/snapshot_check_replays_deleted_value_beyond_max_memory` test them.
+
 ## What remains
 
 The second copy takes as much memory as the shard, and gives way to clients. If it does not fit, the log is not trimmed until an operator or the controller requests a snapshot, or the disks are low.

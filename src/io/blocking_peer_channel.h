@@ -39,6 +39,7 @@ class BlockingPeerChannel {
   Status wait_until(const std::function<bool()>& condition);
 
   const std::string node_;
+  const std::function<bool()> should_cancel_;
   Duration timeout_;
   std::deque<std::string> frames_;
   std::optional<Error> error_;

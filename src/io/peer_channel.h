@@ -24,6 +24,8 @@ struct PeerContext {
   std::optional<Endpoint> relay;  // Carries the connections to other sites, if set.
   std::shared_ptr<TlsContext> tls;
   std::shared_ptr<PeerVersions> versions = std::make_shared<PeerVersions>();
+  // If set, a BlockingPeerChannel polls it while it waits, and fails once it returns true.
+  std::function<bool()> should_cancel;
 };
 
 struct PeerAddress {

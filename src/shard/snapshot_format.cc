@@ -68,7 +68,10 @@ class ParallelLoader {
     std::vector<std::future<Status>> results;
     results.reserve(parts.size());
     for (store::Database& part : parts) {
-      results.push_back(start_async([this, &part] { return load_partitions(part); }));
+      const auto load_part = [this, &part] { return load_partitions(part); };
+      // A single part loads on this thread, under its WorkMonitor.
+      results.push_back(parts.size() == 1 ? std::async(std::launch::deferred, load_part)
+                                          : start_async(load_part));
     }
     for (std::future<Status>& result : results) KEELKV_RETURN_IF_ERROR(result.get());
     if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
