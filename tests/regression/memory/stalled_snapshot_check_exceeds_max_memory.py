@@ -1,6 +1,6 @@
 """Resident memory stays within 110% of max_memory while a primary checks its snapshot.
 
-1. Both replicas are down, so the primary takes the snapshot, and replays the log into a second copy.
+1. Both replicas are down, so the primary takes the snapshot, and replays its log into a copy.
 2. The log node that it reads from is paused once that copy has grown. The control pauses none.
 3. A client fills the node with ordinary writes, which the other two log nodes commit.
 """
