@@ -25,6 +25,7 @@ class RequestBuffer {
 
   std::size_t get_size() const { return bytes_.size() - consumed_bytes_; }
   std::uint64_t get_total_bytes() const { return total_bytes_; }
+  bool has_parsed_request() const { return parsed_bytes_ > consumed_bytes_; }
   bool has_unparsed_bytes() const { return parsed_bytes_ < bytes_.size(); }
   const std::string& get_error() const { return parser_.get_error(); }
 

@@ -200,7 +200,7 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
     request.first_argument_index = first_index;
     request.argument_count = arguments.size();
     request.byte_count = result.byte_count;
-    if (spec == nullptr || spec->handler == nullptr) continue;
+    if (shard == nullptr || spec == nullptr || spec->handler == nullptr) continue;
     store::prefetch_line(&port.get_statistics().commands[spec->index]);
     request.shard = shard;
     if (spec->keys.first == 1) request.location = store::locate_key(arguments[1]);

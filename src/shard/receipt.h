@@ -33,11 +33,16 @@ inline Receipt take_receipt(std::string_view& record) {
   return {fence_lsn, body};
 }
 
+// The caller then appends the body, which has `body_bytes`.
+inline void append_receipt_header(std::string& output, Lsn fence_lsn, std::size_t body_bytes) {
+  char header[1 + (2 * kMaxVarintBytes)] = {static_cast<char>(RecordType::kReceipt)};
+  const char* const end = store_varint(store_varint(header + 1, fence_lsn), body_bytes);
+  output.append(header, static_cast<std::size_t>(end - header));
+}
+
 inline void append_receipt(std::string& output, const Receipt& receipt) {
-  ByteWriter writer(output);
-  writer.write_byte(static_cast<std::uint8_t>(RecordType::kReceipt));
-  writer.write_varint(receipt.fence_lsn);
-  writer.write_string(receipt.body);
+  append_receipt_header(output, receipt.fence_lsn, receipt.body.size());
+  output.append(receipt.body);
 }
 
 // Represents the primary's side of one forwarded client.
@@ -45,7 +50,7 @@ class ReceiptSource {
  public:
   virtual ~ReceiptSource() = default;
 
-  // Calls append_receipt() for the running request, whose record is about to be logged.
+  // Appends the receipt of the running request, whose record is about to be logged.
   virtual void write_receipt(std::string_view reply, std::string& output) = 0;
 };
 

@@ -11,6 +11,9 @@ class SimulatedLinks::Link final : public server::Link, public std::enable_share
 
   void set_frame_sender(FrameSender send_frame) { send_frame_ = std::move(send_frame); }
 
+  void mark_as_local() { is_local_ = true; }
+  bool is_local() const override { return is_local_; }
+
   void receive_frame(std::string_view frame) {
     if (const Status status = handle_frame(frame); !status) {
       thread_.get_scheduler().report_violation("{}", status.error().message);
@@ -35,6 +38,7 @@ class SimulatedLinks::Link final : public server::Link, public std::enable_share
 
   Thread& thread_;
   FrameSender send_frame_;
+  bool is_local_ = false;
 };
 
 SimulatedLinks::SimulatedLinks(Cluster& cluster, SimulatedDataNode& node,
@@ -49,6 +53,7 @@ SimulatedLinks::SimulatedLinks(Cluster& cluster, SimulatedDataNode& node,
       local_primary_end_(std::make_shared<Link>(
           node.get_worker(), acceptor_,
           [this](std::string_view frame) { local_gateway_end_->receive_frame(frame); })) {
+  local_gateway_end_->mark_as_local();
   environment_.disable_message_faults();
   environment_.set_handler(*this);
   environment_.start_listening();

@@ -12,6 +12,7 @@ struct ScriptedLink final : Link {
   using Link::Link;
   using Link::set_queued_bytes;
 
+  bool is_local() const override { return is_on_one_worker; }
   void schedule_flush() override { ++flush_request_count; }
   void schedule_deferred_flush() override { ++deferred_flush_request_count; }
   std::string take_frame() {
@@ -20,6 +21,7 @@ struct ScriptedLink final : Link {
     return result;
   }
 
+  bool is_on_one_worker = false;
   int flush_request_count = 0;
   int deferred_flush_request_count = 0;
 };

@@ -134,7 +134,7 @@ void ClientConnection::reject_input() {
 void ClientConnection::close_with_error(std::string_view error) {
   const std::size_t reply_begin = get_reply().get_position();
   get_reply().write_error(error);
-  if (gateway_client_) gateway_client_->hold_local_reply(reply_begin);
+  pending_requests_.hold_local_reply(reply_begin);
   close_after_replies();
 }
 
@@ -164,6 +164,7 @@ void ClientConnection::handle_wakeup() {
 
 void ClientConnection::finish_turn(bool is_input_exhausted) {
   end_parsing(is_input_exhausted);
+  if (gateway_client_) gateway_client_->finish_turn();
   if (phase_ >= Phase::kFinalTurn || peer_state_ != PeerState::kConnected) [[unlikely]] {
     update_closing(is_input_exhausted);
   }
@@ -317,6 +318,7 @@ void ClientConnection::refuse_input(std::size_t byte_count) {
 void ClientConnection::free_empty_buffers() {
   Session::free_empty_buffers();
   transport_->free_empty_buffers();
+  pending_requests_.free_empty_buffers();
   if (gateway_client_) gateway_client_->free_empty_buffers();
 }
 

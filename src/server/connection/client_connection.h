@@ -13,6 +13,7 @@
 #include "server/connection/client_tracker.h"
 #include "server/connection/client_transport.h"
 #include "server/connection/fan_out_guard.h"
+#include "server/connection/pending_requests.h"
 #include "server/connection/publish_guard.h"
 #include "server/connection/resend_guard.h"
 #include "server/forwarding/gateway_client.h"
@@ -92,10 +93,9 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   // --- For the channel to the primary ---
 
   bool uses_gateway() const { return gateway_client_ != nullptr; }
-  GatewayClient* find_gateway_client() const { return gateway_client_.get(); }
-  bool has_forwarded_request() const {
-    return gateway_client_ && gateway_client_->has_unanswered_request();
-  }
+  PendingRequests& get_pending_requests() { return pending_requests_; }
+  const PendingRequests& get_pending_requests() const { return pending_requests_; }
+  bool has_forwarded_request() const { return !pending_requests_.is_empty(); }
   bool is_blocked_on_primary() const { return gateway_client_ && gateway_client_->is_blocked(); }
   // See PublishGuard::record_failure().
   [[gnu::cold]] bool record_write_failure(const Failure& failure);
@@ -117,7 +117,10 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   void handle_repeated_blocking() override;
   void finish_request(std::size_t reply_begin) override;
   void handle_wakeup() override;
-  bool only_forwards() const override { return gateway_client_ && !is_read_only(); }
+  bool only_forwards() const override {
+    return gateway_client_ && !is_read_only() &&
+           !get_port_executor().get_gateway().has_local_stream();
+  }
   bool waits_for_other_clients() const override;
   bool can_execute() const override {
     return phase_ < Phase::kClosing && !has_pending_request() && !is_output_full() &&
@@ -225,6 +228,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   const std::unique_ptr<ClientTransport> transport_;
   std::unique_ptr<GatewayClient> gateway_client_;
   std::unique_ptr<ClientTracker> tracker_;
+  PendingRequests pending_requests_{*this};
   std::unique_ptr<InputMemoryWait> input_memory_wait_;
   std::unique_ptr<OverflowAdmission> overflow_admission_;
   PublishGuard publish_guard_;

@@ -33,8 +33,7 @@ std::pair<const CommandSpec*, Arguments> unwrap_command(const commands::CommandT
 }
 
 std::size_t count_forwarded_requests(const ClientConnection& client) {
-  const GatewayClient* const gateway = client.find_gateway_client();
-  return gateway == nullptr ? 0 : gateway->get_unanswered_count();
+  return client.get_pending_requests().get_request_count();
 }
 
 }  // namespace
@@ -245,8 +244,7 @@ void ClientTracker::send_behind_replies(std::string_view message) {
   }
   const std::size_t message_begin = output.get_position();
   output.write_raw(message);
-  if (GatewayClient* gateway = client_.find_gateway_client())
-    gateway->hold_invalidation(message_begin);
+  client_.get_pending_requests().hold_invalidation(message_begin);
 }
 
 }  // namespace keelkv::server

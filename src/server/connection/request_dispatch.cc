@@ -12,6 +12,7 @@ namespace {
 // A session handler cannot leave the worker, so its arguments are limited instead.
 constexpr std::size_t kMaxSubscriptionArgumentCount = 250'000;
 constexpr std::size_t kMaxSessionArgumentCount = 20'000;
+constexpr std::size_t kMaxUntimedBytes = 4 * kKiB;
 
 std::size_t get_max_argument_count(const CommandSpec& session_command) {
   if (session_command.has_flag(kHasToken)) return SIZE_MAX;
@@ -41,8 +42,14 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
   is_awaiting_lease_ = false;
   const std::size_t reply_begin = begin_attempt(request.spec, now);
   const Dispatch dispatch = dispatch_request(request);
-  now = get_port_executor().read_clock();
-  return end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); });
+  // Reading the clock would be a large part of the cost of forwarding a small request.
+  if (dispatch != Dispatch::kForwarded || request.bytes.size() > kMaxUntimedBytes ||
+      request.spec->has_flag(kExecutesQueue))
+    now = get_port_executor().read_clock();
+  if (!end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); }))
+    return false;
+  if (dispatch == Dispatch::kForwarded) gateway_client_->start_request(request, now);
+  return true;
 }
 
 [[gnu::always_inline]] inline Dispatch ClientConnection::dispatch_request(ClientRequest& request) {
@@ -282,7 +289,7 @@ void ClientConnection::finish_request(std::size_t reply_begin) {
     discard_muted_reply(reply_begin);
     if (get_request_state() == kIdle) get_output().advance_mode();
   }
-  if (gateway_client_) gateway_client_->hold_local_reply(reply_begin);
+  pending_requests_.hold_local_reply(reply_begin);
   if (tracker_) [[unlikely]] {
     if (get_request_state() == kIdle) tracker_->finish_request(reply_begin);
     if (is_blocked()) tracker_->handle_blocking();

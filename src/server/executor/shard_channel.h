@@ -51,10 +51,11 @@ bool merge_key_slots(const commands::CommandSpec& spec, commands::Arguments argu
 
 // Sets the slot of `request`, unless it has no keys. Returns false if they are in several slots.
 inline bool locate_request(ClientRequest& request) {
-  if (request.first_key == nullptr || !has_single_key(*request.spec)) [[unlikely]] {
+  if (!has_single_key(*request.spec)) [[unlikely]] {
     return merge_key_slots(*request.spec, request.arguments, request.slot);
   }
-  request.slot = request.first_key->table;
+  request.slot =
+      request.first_key != nullptr ? request.first_key->table : get_key_slot(request.arguments[1]);
   return true;
 }
 

@@ -52,6 +52,9 @@ bool ForwardedClient::try_reroute_request(shard::Admission admission) {
 // --- Turns ---
 
 void ForwardedClient::handle_wakeup() {
+  if (!late_input_.empty()) [[unlikely]] {
+    receive_requests(std::exchange(late_input_, {}));
+  }
   send_replies();
   if (has_waiting_requests() || get_executor().has_due_retry()) schedule_turn();
   account_buffers();
@@ -96,17 +99,8 @@ bool ForwardedClient::handle_item(const Item& item) {
   switch (item.type) {
     case ItemType::kRequests:
       if (item.value > total_reply_bytes_) return false;
-      credited_reply_bytes_ = item.value;
-      acknowledged_end_sequence_ = item.sequence;
-      if (!unlogged_replies_.empty()) drop_acknowledged_replies(item.sequence);
-      if (item.payload.empty()) {
-        wake();
-        return true;
-      }
-      get_port_executor().get_statistics().input_bytes += item.payload.size();
-      append_input(item.payload);
-      schedule_turn();
-      if (get_input().get_size() > kMaxWaitingInputBytes) account_buffers();
+      acknowledge_replies(item.sequence, item.value);
+      item.payload.empty() ? wake() : receive_requests(item.payload);
       return true;
     case ItemType::kSessionState:
       return apply_state(item);
@@ -127,6 +121,18 @@ bool ForwardedClient::handle_item(const Item& item) {
     default:
       return false;
   }
+}
+
+void ForwardedClient::receive_requests(std::string_view bytes) {
+  // A local gateway calls this during its connection's turn, which can share a batch with this one.
+  if (get_input().has_parsed_request() || !late_input_.empty()) [[unlikely]] {
+    late_input_ += bytes;
+    return wake();
+  }
+  get_port_executor().get_statistics().input_bytes += bytes.size();
+  append_input(bytes);
+  schedule_turn();
+  if (get_input().get_size() > kMaxWaitingInputBytes) account_buffers();
 }
 
 void ForwardedClient::handle_unblock(const Item& item) {
@@ -181,6 +187,29 @@ bool ForwardedClient::execute_request(ClientRequest& request, MonotonicTime& now
   return end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); });
 }
 
+void ForwardedClient::execute_checked_request(const ClientRequest& request,
+                                              std::shared_ptr<CommandQueue> queue,
+                                              MonotonicTime& now) {
+  if (queue) [[unlikely]] {
+    is_writing_block_ = (queue->flags & kWriteFlags) != 0;
+    set_command_queue(std::move(queue));
+  }
+  forget_earlier_waits();
+  const std::size_t reply_begin = begin_attempt(request.spec, now);
+  prepare_tracking();
+  const std::optional<Dispatch> stop = check_abandoned_pop(*request.spec);
+  const Dispatch dispatch = stop ? *stop : submit_request(request);
+  now = get_port_executor().read_clock();
+  if (end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); }))
+      [[likely]] {
+    return;
+  }
+  // The scheduler submits the request again, and continues its wait because it is marked.
+  append_input(request.bytes);
+  get_input().mark_bytes();
+  schedule_turn();
+}
+
 // The users and the pause of this node can differ from those of the gateway.
 [[gnu::always_inline]] inline Dispatch ForwardedClient::dispatch_request(ClientRequest& request) {
   if (request.spec == nullptr) [[unlikely]] {
@@ -199,6 +228,12 @@ bool ForwardedClient::execute_request(ClientRequest& request, MonotonicTime& now
   }
   if (const auto dispatch = check_pause(spec)) return *dispatch;
   if (!locate_request(request)) return refuse_request(make_rejection(kCrossSlotError));
+  return submit_request(request);
+}
+
+[[gnu::always_inline]] inline Dispatch ForwardedClient::submit_request(
+    const ClientRequest& request) {
+  const commands::CommandSpec& spec = *request.spec;
   if (request.slot) mark_key_use();
   if (!request.slot || spec.has_flag(kHasToken)) [[unlikely]] {
     if (const ShardScope scope = find_scope(request); has_missed_move(scope))
@@ -309,9 +344,10 @@ void ForwardedClient::keep_unlogged_reply(SequenceNumber sequence, std::string_v
   if (is_repeatable && reach_injection_point("bug_repeat_read_before_carried_reply")) return;
   const std::size_t max_bytes = get_max_logged_reply_bytes() / (is_repeatable ? 4 : 2);
   const bool fits = unlogged_replies_.size() + reply.size() <= max_bytes;
-  ByteWriter writer(unlogged_replies_.get_tail());
-  writer.write_varint(sequence);
-  writer.write_string(fits ? reply : "");
+  if (!fits) reply = {};
+  char header[2 * kMaxVarintBytes];
+  const char* const end = store_varint(store_varint(header, sequence), reply.size());
+  unlogged_replies_.get_tail().append(header, static_cast<std::size_t>(end - header)).append(reply);
   if (!is_repeatable && !reach_injection_point("bug_omit_unlogged_replies")) {
     carried_bytes_ = unlogged_replies_.size();
   }
@@ -340,15 +376,17 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
     carried_bytes_ = unlogged_replies_.size();
   }
   has_logged_request_ = true;
-  ByteWriter writer(receipt_body_);
-  writer.write_varint(index_);
-  writer.write_varint(executing_sequence_);
-  writer.write_string(carried_bytes_ + reply.size() <= get_max_logged_reply_bytes() ? reply : "");
-  writer.write_bytes({unlogged_replies_.data(), std::exchange(carried_bytes_, 0)});
+  if (carried_bytes_ + reply.size() > get_max_logged_reply_bytes()) reply = {};
+  char header[3 * kMaxVarintBytes];
+  const char* const end =
+      store_varint(store_varint(store_varint(header, index_), executing_sequence_), reply.size());
+  const auto header_bytes = static_cast<std::size_t>(end - header);
+  shard::append_receipt_header(output, stream_.get_fence_lsn(),
+                               header_bytes + reply.size() + carried_bytes_);
+  output.append(header, header_bytes).append(reply);
+  if (unlogged_replies_.empty()) return;
+  output.append(unlogged_replies_.data(), std::exchange(carried_bytes_, 0));
   unlogged_replies_.clear();
-  shard::append_receipt(output, {stream_.get_fence_lsn(), receipt_body_});
-  receipt_body_.clear();
-  if (receipt_body_.capacity() > 4 * kKiB) receipt_body_.shrink_to_fit();
 }
 
 // --- Replies ---

@@ -35,6 +35,29 @@ class ForwardedClient final : public Session,
   void send_final_replies();
   bool is_aborted() const override { return is_aborted_; }
 
+  // --- For the client's connection, if that is on the same port ---
+
+  // Returns whether no earlier request is waiting, and the next may execute.
+  bool is_ready() const {
+    return get_input().get_size() == 0 && late_input_.empty() && !is_waiting() && can_execute();
+  }
+  // The client has the replies before `end_sequence`. See ItemType::kRequests.
+  void acknowledge_replies(SequenceNumber end_sequence, std::uint64_t credited_bytes) {
+    credited_reply_bytes_ = credited_bytes;
+    if (std::exchange(acknowledged_end_sequence_, end_sequence) != end_sequence &&
+        !unlogged_replies_.empty()) {
+      drop_acknowledged_replies(end_sequence);
+    }
+  }
+  // Call this before the first execute_checked_request() of a turn.
+  void begin_local_turn() {
+    get_output().get_gate().record_arrival(get_port_executor().get_read_round());
+  }
+  // Executes a request that the connection has parsed and checked. `queue` is null, or has the
+  // commands of an EXEC. The caller ends its turn with handle_wakeup(). Precondition: is_ready().
+  void execute_checked_request(const ClientRequest& request, std::shared_ptr<CommandQueue> queue,
+                               MonotonicTime& now);
+
   // Session
   bool is_closing() const override { return has_input_ended_ || is_cancelled(); }
   bool try_reroute_request(shard::Admission admission) override;
@@ -90,6 +113,8 @@ class ForwardedClient final : public Session,
   bool apply_details(const Item& item);
   void handle_unblock(const Item& item);
   Dispatch dispatch_request(ClientRequest& request);
+  Dispatch submit_request(const ClientRequest& request);
+  void receive_requests(std::string_view bytes);
   void prepare_tracking();
   // Returns true after consuming UNWATCH, MULTI or a command of a block. The gateway has checked
   // and answered those, and EXEC checks the permissions again.
@@ -133,12 +158,13 @@ class ForwardedClient final : public Session,
   // state.
   FifoBuffer<std::string> unlogged_replies_;
   std::size_t carried_bytes_ = 0;
-  std::string receipt_body_;
   std::list<QueuedItem> backlog_;
   std::size_t backlog_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
   std::map<SequenceNumber, Failure> failures_;  // These describe replies that have yet to leave.
   MoveCheck move_check_;
+  std::string
+      late_input_;  // This has arrived while the scheduler had parsed requests of the input.
   std::string user_name_;
   std::uint64_t user_id_ = 0;
 };

@@ -33,6 +33,7 @@ std::string_view get_probable_primary(shard::Shard& shard, std::string_view own_
 }  // namespace
 
 Gateway::~Gateway() {
+  detach_local_stream();
   if (link_ != nullptr) link_->close_stream(stream_number_);
 }
 
@@ -132,6 +133,8 @@ void Gateway::try_activate_stream() {
     return;
   }
   state_ = State::kActive;
+  if (link_->is_local()) local_stream_ = port_.get_primary_streams().find_stream(opened_fence_lsn_);
+  if (local_stream_ != nullptr) local_stream_->set_local_gateway(this);
   active_fence_lsn_ = durable_lsn_ = commit_lsn_ = opened_fence_lsn_;
   waiting_since_.reset();
   ++statistics_.stream_count;
@@ -144,6 +147,7 @@ void Gateway::try_activate_stream() {
 }
 
 void Gateway::end_stream() {
+  detach_local_stream();
   if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(stream_number_);
   state_ = State::kClosed;
   is_interrupted_ = has_clients();

@@ -1,6 +1,6 @@
 // The gateway of one shard copy: it keeps one stream to the shard's primary open for the clients of
 // the copy's site ports, and replaces it after an interruption. If this copy is the primary, the
-// stream stays within the process. Performs no I/O. Not thread-safe.
+// stream is a function call. Performs no I/O. Not thread-safe.
 // See docs/contributors/forwarding.md.
 #pragma once
 
@@ -10,6 +10,7 @@
 
 #include "log/client/log_session.h"
 #include "server/forwarding/link.h"
+#include "server/forwarding/primary_stream.h"
 #include "shard/receipt.h"
 
 namespace keelkv::server {
@@ -27,7 +28,7 @@ struct GatewayStatistics {
   std::uint64_t failed_request_count = 0;
 };
 
-class Gateway final : public shard::ReceiptListener, private Link::Receiver {
+class Gateway final : public shard::ReceiptListener, public Link::Receiver {
  public:
   explicit Gateway(PortExecutor& port) : port_(port) {}
   Gateway(const Gateway&) = delete;
@@ -67,6 +68,16 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   bool is_active() const { return state_ == State::kActive; }
   // Returns whether the stream's primary supports ClusterVersion::k4, and so reports failures.
   bool has_version_4_primary() const { return has_version_4_primary_; }
+  // Returns whether the active stream leads to this copy itself.
+  bool has_local_stream() const { return local_stream_ != nullptr; }
+  // Returns the primary's side of the client `index` on such a stream, or null.
+  ForwardedClient* find_local_client(SessionIndex index) const {
+    return local_stream_ == nullptr ? nullptr : local_stream_->find_client(index);
+  }
+  // Either end of a local stream calls this when it ends. The other learns of that over the link.
+  void detach_local_stream() {
+    if (local_stream_ != nullptr) std::exchange(local_stream_, nullptr)->set_local_gateway(nullptr);
+  }
   // Returns whether the clients wait for a stream because of a failure or a change of primary.
   bool is_interrupted() const { return is_interrupted_; }
   // Counts the requests to open a stream.
@@ -75,7 +86,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   bool try_wait_for_stream();
   // These two require is_active(). After has_space() has returned false, the client is woken.
   void send_item(const Item& item) {
-    link_->send_item(stream_number_, item);
+    local_stream_ != nullptr ? link_->deliver_item(*local_stream_, item)
+                             : link_->send_item(stream_number_, item);
     bytes_until_probe_ -= std::ssize(item.payload);
     if (bytes_until_probe_ < 0) [[unlikely]] {
       send_probe();
@@ -147,6 +159,7 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   bool is_interrupted_ = false;
   std::uint64_t open_count_ = 0;
   Link* link_ = nullptr;
+  PrimaryStream* local_stream_ = nullptr;
   StreamNumber stream_number_ = 0;
   std::size_t max_request_count_ = kMaxForwardedRequestCount;
   std::int64_t bytes_until_probe_ = 0;

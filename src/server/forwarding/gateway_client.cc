@@ -3,10 +3,11 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "server/connection/client_connection.h"
+#include "server/connection/split_block.h"
 #include "server/forwarding/blocking_timeout.h"
+#include "server/forwarding/forwarded_client.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/read_repeater.h"
-#include "server/forwarding/split_block.h"
 #include "server/forwarding/untyped_reply.h"
 
 namespace keelkv::server {
@@ -79,7 +80,8 @@ bool GatewayClient::must_wait(const CommandSpec& spec) {
                 spec.name == "client|caching";
   if (keeps_order) [[likely]] {
     return requests_.size() >= gateway_.get_max_request_count() ||
-           request_bytes_.size() + local_replies_.size() >= kMaxForwardedRequestBytes;
+           request_bytes_.size() + client_.get_pending_requests().get_buffered_bytes() >=
+               kMaxForwardedRequestBytes;
   }
   if (has_unanswered_request()) return true;
   // The command may be AUTH or HELLO. Waiting keeps the state equal for all unanswered requests.
@@ -108,7 +110,7 @@ Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
   const auto& [spec_pointer, arguments, first_key, request_bytes, slot] = client_request;
   const CommandSpec& spec = *spec_pointer;
   if (spec.has_flag(kExecutesQueue)) return submit_block();
-  Request* const request = add_request(spec.flags, slot);
+  ForwardedRequest* const request = add_request(spec.flags, slot, /*is_block=*/false);
   if (request == nullptr) return Dispatch::kRefused;
   request->is_repeatable_read = is_repeatable_read(spec);
   request->has_tracked_script = is_tracked_script(spec);
@@ -174,8 +176,9 @@ Dispatch GatewayClient::submit_block() {
                                         client_.get_executor().get_environment(), queue->commands)
                                   : std::nullopt) {
     client_.write_failure(make_rejection(*error));
-  } else if (Request* request = add_request(queue->flags, queue->slot)) {
-    request->may_report_conflict = request->follows_watch && (queue->flags & kHasToken) == 0;
+  } else if (ForwardedRequest* request =
+                 add_request(queue->flags, queue->slot, /*is_block=*/true)) {
+    const bool has_prefix = request->byte_count > 0;
     append_request_bytes(*request, kMultiRequest);
     for (const QueuedCommand& command : queue->commands) {
       request->has_tracked_script |= is_tracked_script(*command.spec);
@@ -186,16 +189,18 @@ Dispatch GatewayClient::submit_block() {
     is_primary_watching_ = false;
     dispatch = Dispatch::kForwarded;
     if (is_split) {
-      split_block_ = std::make_unique<SplitBlock>(client_.take_command_queue());
-      request->is_muted = true;
-      client_.delegate_request();
+      client_.get_pending_requests().split_last_block(client_.take_command_queue());
+    } else if (gateway_.has_local_stream() && !has_prefix) {
+      local_block_ = client_.take_command_queue();
     }
   }
   client_.discard_block();
   return dispatch;
 }
 
-GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::optional<Slot> slot) {
+GatewayClient::ForwardedRequest* GatewayClient::add_request(std::uint32_t flags,
+                                                            std::optional<Slot> slot,
+                                                            bool is_block) {
   const Router& router = client_.get_router();
   if (!router.may_forward(slot, client_.get_view())) [[unlikely]] {
     client_.write_failure(client_.make_redirection(slot));
@@ -213,14 +218,16 @@ GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::opt
     must_send_state_ = true;
   }
   const std::uint64_t offset = requests_.empty() ? 0 : requests_[0].offset + request_bytes_.size();
-  Request& request = requests_.get_tail().emplace_back();
+  ForwardedRequest& request = requests_.get_tail().emplace_back();
   request.offset = offset;
   if (is_primary_watching_ && client_.get_watches().is_empty()) [[unlikely]] {
     is_primary_watching_ = false;
     append_request_bytes(request, kUnwatchRequest);
   }
   request.may_write = (flags & kWriteFlags) != 0;
-  request.is_muted = client_.get_output().get_mode() != ReplyMode::kOn;
+  client_.get_pending_requests().add_request(
+      /*is_muted=*/client_.get_output().get_mode() != ReplyMode::kOn,
+      /*is_watched_block=*/is_block && is_primary_watching_ && (flags & kHasToken) == 0);
   request.follows_watch = is_primary_watching_;
   if (client_.follows_failed_write()) [[unlikely]] {
     forbid_messages(get_next_sequence() - 1);
@@ -233,53 +240,62 @@ void GatewayClient::forbid_messages(SequenceNumber sequence) {
   if (is_known_to_primary_) gateway_.send_item({ItemType::kFollowsFailedWrite, index_, sequence});
 }
 
-void GatewayClient::forbid_messages_of_later_requests() {
-  failed_end_sequence_ = std::max(failed_end_sequence_, first_sequence_ + 1);
+void GatewayClient::forbid_all_messages() {
+  failed_end_sequence_ = std::max(failed_end_sequence_, first_sequence_);
   while (failed_end_sequence_ < get_next_sequence()) forbid_messages(failed_end_sequence_++);
 }
 
-void GatewayClient::append_request_bytes(Request& request, std::string_view bytes) {
+void GatewayClient::append_request_bytes(ForwardedRequest& request, std::string_view bytes) {
   request_bytes_.get_tail().append(bytes);
   request.byte_count += bytes.size();
 }
 
-void GatewayClient::append_command(Request& request, Arguments arguments) {
+void GatewayClient::append_command(ForwardedRequest& request, Arguments arguments) {
   const std::size_t previous_size = request_bytes_.size();
   resp::ReplyWriter(request_bytes_.get_tail()).write_bulk_string_array(arguments);
   request.byte_count += request_bytes_.size() - previous_size;
 }
 
-void GatewayClient::hold_local_reply(std::size_t reply_begin) {
-  const std::string_view reply = client_.get_reply().get_bytes_since(reply_begin);
-  if (reply.empty() || !has_unanswered_request()) return;
-  local_replies_.get_tail().append(reply);
-  requests_.get_tail().back().local_reply_bytes += reply.size();
-  client_.get_reply().truncate(reply_begin);
+std::size_t GatewayClient::get_buffered_bytes() const {
+  return request_bytes_.size() + received_bytes_.size() + recovered_bytes_ +
+         announced_reply_bytes_ + client_.get_pending_requests().get_buffered_bytes();
 }
 
-void GatewayClient::hold_invalidation(std::size_t message_begin) {
-  hold_local_reply(message_begin);
-  invalidation_end_sequence_ = get_next_sequence();
-  if (!is_blocked()) invalidated_sequence_ = 0;
+// Every other request reaches the primary as bytes, in flush(). A monitor needs those of a block.
+void GatewayClient::execute_locally(const ClientRequest& request, MonotonicTime& now) {
+  const std::size_t byte_count = requests_.get_tail().back().byte_count;
+  std::shared_ptr<CommandQueue> block = std::move(local_block_);
+  const bool is_plain = request.spec->has_flag(kExecutesQueue)
+                            ? block && !client_.get_port_executor().get_recorder().has_monitors()
+                            : byte_count == request.bytes.size();
+  if (!is_plain || byte_count > kMaxChunkBytes || withheld_sequence_ >= first_sequence_ ||
+      sent_request_bytes_ + byte_count != request_bytes_.size()) [[unlikely]] {
+    return;
+  }
+  if (must_send_state_) [[unlikely]] {
+    send_state();
+  }
+  ForwardedClient* const primary = gateway_.find_local_client(index_);
+  if (primary == nullptr) return;
+  primary->acknowledge_replies(first_sequence_, reported_reply_bytes_ = credited_reply_bytes_);
+  if (!primary->is_ready()) return;
+  first_unsent_sequence_ = get_next_sequence();
+  sent_request_bytes_ += byte_count;
+  if (client_.is_closing()) [[unlikely]] {
+    report_end_of_input();
+  }
+  if (!std::exchange(has_executed_locally_, true)) primary->begin_local_turn();
+  primary->execute_checked_request(request, std::move(block), now);
 }
 
-// The blocked request may never end. Later invalidations are written ahead of it as they arrive.
-void GatewayClient::preempt_held_invalidations() {
-  if (std::exchange(invalidated_sequence_, first_sequence_) == first_sequence_) return;
-  if (first_sequence_ < invalidation_end_sequence_)
-    client_.find_tracker()->invalidate_all_at_once();
-}
-
-void GatewayClient::finish_split_block() {
-  const std::unique_ptr<SplitBlock> block = std::move(split_block_);
-  state_.reset();
-  client_.finish_delegated_request([&] { block->execute_connection_commands(client_); });
+void GatewayClient::finish_turn() {
+  if (!std::exchange(has_executed_locally_, false)) return;
+  if (ForwardedClient* primary = gateway_.find_local_client(index_)) primary->handle_wakeup();
 }
 
 void GatewayClient::flush(bool is_output_full) {
-  if (split_block_ && split_block_->has_primary_reply()) [[unlikely]] {
-    finish_split_block();
-  }
+  // The block may have changed the user or the protocol.
+  if (client_.get_pending_requests().try_finish_split_block()) state_.reset();
   if (!gateway_.is_active()) return;
   if (!is_output_full) credited_reply_bytes_ = total_reply_bytes_ - received_bytes_.size();
   for (const std::size_t sendable_bytes = get_sendable_bytes();
@@ -297,7 +313,7 @@ void GatewayClient::flush(bool is_output_full) {
     report_end_of_input();
   }
   if (blocked_sequence_ == first_sequence_) [[unlikely]] {
-    if (client_.find_tracker() != nullptr) preempt_held_invalidations();
+    client_.get_pending_requests().preempt_held_invalidations();
     redirect_blocked_request();
   }
 }
@@ -311,7 +327,7 @@ void GatewayClient::report_end_of_input() {
 // request has already taken an element, so the redirection goes through it.
 void GatewayClient::redirect_blocked_request() {
   const Router& router = client_.get_router();
-  const Request& request = requests_[0];
+  const ForwardedRequest& request = requests_[0];
   if (request.may_block && !router.is_gateway(client_.get_view()) &&
       !router.may_forward(request.slot, client_.get_view())) {
     unblock(router.make_refusal(request.slot, client_.get_view()));
@@ -327,7 +343,7 @@ std::size_t GatewayClient::get_sendable_bytes() const {
 
 void GatewayClient::free_empty_buffers() {
   requests_.free_if_empty();
-  for (auto* buffer : {&request_bytes_, &received_bytes_, &local_replies_}) buffer->free_if_empty();
+  for (auto* buffer : {&request_bytes_, &received_bytes_}) buffer->free_if_empty();
   if (gateway_.is_active() && reported_reply_bytes_ != credited_reply_bytes_) send_requests(0);
 }
 
@@ -481,7 +497,7 @@ void GatewayClient::deduct_elapsed_time() {
   if (!has_blocking_request()) return;
   std::size_t index = 0;
   while (!requests_[index].may_block) ++index;
-  Request& request = requests_[index];
+  ForwardedRequest& request = requests_[index];
   if (request.is_probe) return;
   const std::string_view bytes(request_bytes_.data() + (request.offset - requests_[0].offset),
                                request.byte_count);
@@ -517,7 +533,7 @@ std::string GatewayClient::make_late_pop_reply(std::string_view reply, bool is_r
 }
 
 void GatewayClient::replace_request(SequenceNumber sequence, std::string_view bytes) {
-  Request& request = requests_[sequence - first_sequence_];
+  ForwardedRequest& request = requests_[sequence - first_sequence_];
   const std::size_t begin = request.offset - requests_[0].offset;
   const std::size_t previous_size = std::exchange(request.byte_count, bytes.size());
   std::string buffer = request_bytes_.take_elements();
@@ -543,7 +559,7 @@ void GatewayClient::handle_reply(const Item& item) {
   }
   received_bytes_.get_tail().append(payload);
   announced_reply_bytes_ = 0;
-  Request& request = requests_[received_reply_count_++];
+  ForwardedRequest& request = requests_[received_reply_count_++];
   request.reply_bytes = std::exchange(partial_reply_bytes_, 0) + payload.size();
   request.reply_lsn = reach_injection_point("bug_release_early_reply_at_once") ? 0 : item.value;
   if (received_reply_count_ == 1) release_durable_replies();
@@ -565,7 +581,7 @@ bool GatewayClient::handle_reply_part(std::string_view part, std::uint64_t follo
       if (!requests_[received_reply_count_].is_repeatable_read) client_.abort();
       return true;
     }
-    // The surplus lets move_reply_to_output() add other replies without a reallocation.
+    // The surplus lets the connection add other replies without a reallocation.
     buffer.reserve(buffer.size() + missing_bytes + kReplyWindowBytes);
   }
   // The connection accounts for the whole reply when it wakes.
@@ -576,29 +592,16 @@ bool GatewayClient::handle_reply_part(std::string_view part, std::uint64_t follo
   return true;
 }
 
-// The buffer holds exactly one reply, and becomes the output instead of being copied to it.
-void GatewayClient::move_reply_to_output() {
-  std::string& output = client_.get_output().get_gate().get_buffer();
-  std::string reply = received_bytes_.take_elements();
-  output = std::move(reply.insert(0, output));
-}
-
 void GatewayClient::release_durable_replies() {
   for (; received_reply_count_ > 0; --received_reply_count_) {
-    const Request request = requests_[0];
+    const ForwardedRequest request = requests_[0];
     if (request.reply_lsn > gateway_.get_durable_lsn()) return gateway_.wait_for_durability(index_);
     if (request.reply_lsn > gateway_.get_commit_lsn())
       ++gateway_.get_statistics().early_reply_count;
-    const bool may_move_reply =
-        request.reply_bytes > kReplyWindowBytes && request.reply_bytes == received_bytes_.size();
-    if (may_move_reply && !request.is_muted) [[unlikely]] {
-      move_reply_to_output();
-      answer_first_request({}, request.reply_bytes);
-      continue;
-    }
-    if (may_move_reply && split_block_ && requests_.size() == 1) [[unlikely]] {
-      answer_first_request({});
-      split_block_->set_primary_reply(received_bytes_.take_elements());
+    if (request.reply_bytes > kReplyWindowBytes && request.reply_bytes == received_bytes_.size())
+        [[unlikely]] {
+      std::string reply = received_bytes_.take_elements();
+      answer_first_request(reply, &reply);
       continue;
     }
     answer_first_request({received_bytes_.data(), request.reply_bytes});
@@ -610,58 +613,18 @@ void GatewayClient::store_failure(SequenceNumber sequence, std::optional<Failure
   if (failure) failures_.insert_or_assign(sequence, *std::move(failure));
 }
 
-void GatewayClient::answer_first_request(std::string_view reply, std::size_t moved_bytes) {
-  const Request& request = requests_[0];
-  bool has_unknown_writes = false;
-  bool is_retried = false;
-  std::string refusal;
-  if (reply.starts_with('-')) [[unlikely]] {
-    if (auto node = failures_.extract(first_sequence_)) {
-      Failure& failure = node.mapped();
-      if (request.follows_failed_write && failure.outcome == Outcome::kBehindFailedWrite) {
-        failure = client_.make_publisher_failure();
-        reply = refusal = failure.encode_reply();
-      } else if (request.may_write && client_.record_write_failure(failure)) {
-        forbid_messages_of_later_requests();
-      }
-      is_retried = failure.is_retried();
-      if (request.may_report_conflict && is_retried) {
-        refusal.clear();
-        resp::ReplyWriter(refusal, client_.get_reply().get_protocol()).write_null_array();
-        reply = refusal;
-      }
-    }
-  } else if (request.has_tracked_script && !gateway_.is_active()) [[unlikely]] {
-    // The log does not tell which keys the script has used.
-    has_unknown_writes = request.may_write;
-    client_.find_tracker()->send_invalidation(std::nullopt);
-  }
-  if (request.is_timed_pop) [[unlikely]] {
-    if (std::string late_reply = make_late_pop_reply(reply, is_retried); !late_reply.empty())
-      reply = refusal = std::move(late_reply);
-  }
-  if (ClientTracker* tracker = client_.find_tracker()) [[unlikely]] {
-    tracker->begin_forwarded_reply(client_.get_reply().get_position() - moved_bytes,
-                                   reply.starts_with('-'), has_unknown_writes);
-  }
-  std::string& output = client_.get_output().get_gate().get_buffer();
-  if (!request.is_muted) [[likely]] {
-    output.append(reply);
-  } else if (split_block_ && requests_.size() == 1) {
-    split_block_->set_primary_reply(std::string(reply));
-  }
-  if (request.local_reply_bytes > 0) {
-    output.append(local_replies_.data(), request.local_reply_bytes);
-    local_replies_.remove_prefix(request.local_reply_bytes);
-  }
-  if (!messages_.empty() && messages_.begin()->first == first_sequence_) [[unlikely]] {
-    PortExecutor& port = client_.get_port_executor();
-    if (request.follows_failed_write) messages_.begin()->second.clear();
-    for (Message& message : messages_.begin()->second)
-      port.get_outbox().add_message(std::move(message));
-    port.publish_messages({});
-    messages_.erase(messages_.begin());
-  }
+void GatewayClient::answer_first_request(std::string_view reply, std::string* storage) {
+  const ForwardedRequest& request = requests_[0];
+  // The log does not tell which keys a script has used.
+  const Completion completion{
+      .reply = reply,
+      .storage = storage,
+      .may_write = request.may_write,
+      .follows_failed_write = request.follows_failed_write,
+      .lacks_script_keys = request.has_tracked_script && !gateway_.is_active()};
+  const bool has_failed_write = failures_.empty() && messages_.empty() && !request.is_timed_pop
+                                    ? client_.get_pending_requests().complete_request(completion)
+                                    : complete_unusual_request(completion);
   if (!recovered_replies_.empty() && recovered_replies_.begin()->first == first_sequence_) {
     recovered_bytes_ -= recovered_replies_.begin()->second.size();
     recovered_replies_.erase(recovered_replies_.begin());
@@ -675,7 +638,22 @@ void GatewayClient::answer_first_request(std::string_view reply, std::size_t mov
   requests_.remove_prefix(1);
   resend_count_ = 0;
   ++first_sequence_;
-  wake();
+  if (has_failed_write) [[unlikely]] {
+    forbid_all_messages();
+  }
+}
+
+bool GatewayClient::complete_unusual_request(Completion completion) {
+  const auto failure = failures_.extract(first_sequence_);
+  if (failure) completion.failure = &failure.mapped();
+  const auto messages = messages_.extract(first_sequence_);
+  if (messages) completion.messages = &messages.mapped();
+  const std::string late_reply =
+      requests_[0].is_timed_pop
+          ? make_late_pop_reply(completion.reply, failure && failure.mapped().is_retried())
+          : std::string();
+  if (!late_reply.empty()) completion.reply = late_reply;
+  return client_.get_pending_requests().complete_request(completion);
 }
 
 // --- Outcomes from the log ---
@@ -712,7 +690,7 @@ void GatewayClient::repeat_reads(SequenceNumber end_sequence,
       std::max({first_sequence_, logged_end_sequence_, skipped_end_sequence_});
   std::optional<ReadRepeater> repeater;
   for (SequenceNumber sequence = begin_sequence; sequence < end_sequence; ++sequence) {
-    const Request& request = requests_[sequence - first_sequence_];
+    const ForwardedRequest& request = requests_[sequence - first_sequence_];
     if (!request.is_repeatable_read || recovered_bytes_ >= kMaxRecoveredBytes) continue;
     if (!repeater) {
       if (!reach_injection_point("bug_repeat_read_too_early")) context.apply_earlier_records();
@@ -742,7 +720,7 @@ void GatewayClient::answer_logged_requests(SequenceNumber end_sequence,
       answer_first_request(entry->second);
       continue;
     }
-    const Request& request = requests_[0];
+    const ForwardedRequest& request = requests_[0];
     const bool is_uncertain =
         request.has_record || (request.may_write && first_sequence_ < uncertain_end_sequence);
     const Failure failure = is_uncertain ? make_uncertainty() : make_lost_contact_failure();
@@ -795,7 +773,7 @@ void GatewayClient::handle_stream_start() {
 // connection closes once the earlier ones are answered.
 void GatewayClient::withhold_blocking_request() {
   for (SequenceNumber sequence = first_sequence_; sequence < get_next_sequence(); ++sequence) {
-    const Request& request = requests_[sequence - first_sequence_];
+    const ForwardedRequest& request = requests_[sequence - first_sequence_];
     if (!request.may_block || !request.may_write) continue;
     withheld_sequence_ = sequence;
     return;

@@ -1,6 +1,6 @@
-// This file defines the forwarding state of one client of a site port. It keeps each forwarded
-// request until it is answered, and puts the replies into the client's output in the order of the
-// requests.
+// This file defines the ShardChannel of a site port's client, which leads to the shard's primary on
+// any node. It keeps each request until it is answered, and resends it on a new stream unless the
+// log has its outcome.
 #pragma once
 
 #include <map>
@@ -22,7 +22,7 @@ namespace keelkv::server {
 
 class ClientConnection;
 class ClientTracker;
-class SplitBlock;
+struct Completion;
 
 class GatewayClient final : public ShardChannel {
  public:
@@ -31,7 +31,7 @@ class GatewayClient final : public ShardChannel {
   GatewayClient& operator=(const GatewayClient&) = delete;
   ~GatewayClient() override;
 
-  // --- For the executor ---
+  // --- For the dispatch of a request ---
 
   // Returns whether the next request must wait for replies: because the session has no credit, or
   // because it executes here and must not overtake the forwarded ones.
@@ -55,22 +55,25 @@ class GatewayClient final : public ShardChannel {
   bool accepts_request(const commands::CommandSpec& spec);
   // ShardChannel
   Dispatch submit_request(const ClientRequest& request) override;
+  // Follows the connection's last step for a request that submit_request() has taken. If the
+  // primary is this copy and nothing waits there, it executes the request at once, and advances
+  // `now`.
+  void start_request(const ClientRequest& request, MonotonicTime& now) {
+    if (gateway_.has_local_stream()) execute_locally(request, now);
+  }
   // Makes the primary apply `check` to the next request. Returns false if that must wait, because
   // the unanswered requests have another.
   bool try_set_move_check(const MoveCheck& check);
   // Makes the primary answer the current read, which this copy cannot answer at once.
   void forbid_local_read() { is_local_read_forbidden_ = true; }
-  // Moves the output from `reply_begin` on behind the replies that are outstanding.
-  void hold_local_reply(std::size_t reply_begin);
-  // Works like hold_local_reply(). If one of those requests blocks, all keys are invalidated.
-  void hold_invalidation(std::size_t message_begin);
 
   // --- For the connection ---
 
+  // Ends a turn of the connection.
+  void finish_turn();
   // Sends the new requests and grants credit. Call it after each turn and each wakeup.
   void flush(bool is_output_full);
   bool has_unanswered_request() const { return !requests_.empty(); }
-  std::size_t get_unanswered_count() const { return requests_.size(); }
   // Returns whether the oldest request waits for a key on the primary.
   bool is_blocked() const { return blocked_sequence_ == first_sequence_ || is_abandoned(); }
   // Returns whether an unanswered request is a blocking command, which may have taken an element.
@@ -82,10 +85,7 @@ class GatewayClient final : public ShardChannel {
   void unblock(std::optional<Failure> failure);
   // Also acknowledges the last replies, which the primary keeps until then.
   void free_empty_buffers();
-  std::size_t get_buffered_bytes() const {
-    return request_bytes_.size() + received_bytes_.size() + local_replies_.size() +
-           recovered_bytes_ + announced_reply_bytes_;
-  }
+  std::size_t get_buffered_bytes() const;
 
   // --- For the gateway ---
 
@@ -113,11 +113,9 @@ class GatewayClient final : public ShardChannel {
   void fail_requests();
 
  private:
-  struct Request {
+  struct ForwardedRequest {
     std::uint64_t offset = 0;  // Only the differences between requests have a meaning.
     std::size_t byte_count = 0;
-    // The replies of the local requests that follow it have this size.
-    std::size_t local_reply_bytes = 0;
     // These two describe a reply that has arrived but may not leave yet.
     std::size_t reply_bytes = 0;
     Lsn reply_lsn = 0;
@@ -127,9 +125,7 @@ class GatewayClient final : public ShardChannel {
     bool is_timed_pop = false;
     bool is_probe = false;  // The bytes are those of make_probe_if_overdue().
     bool is_repeatable_read = false;
-    bool is_muted = false;
     bool follows_watch = false;
-    bool may_report_conflict = false;  // See ResendGuard::may_report_conflict().
     bool follows_failed_write = false;
     bool has_record = false;
     bool has_tracked_script = false;
@@ -147,23 +143,22 @@ class GatewayClient final : public ShardChannel {
   bool may_read_locally(const commands::CommandSpec& spec);
   bool accepts_block() const;
   Dispatch submit_block();
-  void finish_split_block();
+  void execute_locally(const ClientRequest& request, MonotonicTime& now);
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
-  Request* add_request(std::uint32_t flags, std::optional<Slot> slot);
+  ForwardedRequest* add_request(std::uint32_t flags, std::optional<Slot> slot, bool is_block);
   // Makes the primary refuse the request if it publishes. If the primary has executed it already,
   // its messages are dropped here.
   [[gnu::cold]] void forbid_messages(SequenceNumber sequence);
-  // Calls forbid_messages() for each request behind the oldest.
-  [[gnu::cold]] void forbid_messages_of_later_requests();
-  void append_request_bytes(Request& request, std::string_view bytes);
-  void append_command(Request& request, commands::Arguments arguments);
+  // Calls forbid_messages() for each unanswered request.
+  [[gnu::cold]] void forbid_all_messages();
+  void append_request_bytes(ForwardedRequest& request, std::string_view bytes);
+  void append_command(ForwardedRequest& request, commands::Arguments arguments);
   void send_state();
   void send_requests(std::size_t byte_count);
   std::size_t get_sendable_bytes() const;
   void withhold_blocking_request();
   void redirect_blocked_request();
   void report_end_of_input();
-  void preempt_held_invalidations();
   bool handle_script_reads(const Item& item);
   bool is_tracked_script(const commands::CommandSpec& spec) const;
   void send_unblock();
@@ -176,11 +171,12 @@ class GatewayClient final : public ShardChannel {
   void handle_reply(const Item& item);
   // Returns false if `following_bytes` violates the protocol.
   bool handle_reply_part(std::string_view part, std::uint64_t following_bytes);
-  void move_reply_to_output();
   // Makes `failure` the outcome of the request `sequence`, unless it is empty.
   void store_failure(SequenceNumber sequence, std::optional<Failure> failure);
-  // The output already ends with `moved_bytes` of the reply.
-  void answer_first_request(std::string_view reply, std::size_t moved_bytes = 0);
+  // See Completion::storage.
+  void answer_first_request(std::string_view reply, std::string* storage = nullptr);
+  // Adds the failure, the messages and the late reply of a pop to `completion`, and passes it on.
+  bool complete_unusual_request(Completion completion);
   void answer_logged_requests(SequenceNumber end_sequence, SequenceNumber uncertain_end_sequence);
   void repeat_reads(SequenceNumber end_sequence, const shard::ReceiptListener::Context& context);
   void store_recovered_reply(SequenceNumber sequence, std::string_view reply);
@@ -194,15 +190,16 @@ class GatewayClient final : public ShardChannel {
   bool is_primary_watching_ = false;
   bool is_local_read_forbidden_ = false;
   bool has_sent_end_of_input_ = false;
+  bool has_executed_locally_ = false;  // This describes the current turn.
   // If this is set, the reply whose parts are arriving does not fit into the memory.
   bool is_discarding_reply_ = false;
   // This is the state in which the unanswered requests were authorized, or null if it is outdated.
   std::unique_ptr<SessionState> state_;
   MoveCheck move_check_;
-  // This is null, or the last of `requests_`. The client executes nothing until it has finished.
-  std::unique_ptr<SplitBlock> split_block_;
+  // This has the commands of the last request until start_request(), unless they need their bytes.
+  std::shared_ptr<CommandQueue> local_block_;
 
-  FifoBuffer<std::vector<Request>> requests_;
+  FifoBuffer<std::vector<ForwardedRequest>> requests_;
   FifoBuffer<std::string> request_bytes_;
   std::size_t sent_request_bytes_ = 0;
   SequenceNumber first_sequence_ = 0;  // This is the sequence number of requests_[0].
@@ -227,7 +224,6 @@ class GatewayClient final : public ShardChannel {
   std::size_t partial_reply_bytes_ = 0;
   std::size_t announced_reply_bytes_ = 0;  // This much of that reply has yet to arrive.
   FifoBuffer<std::string> received_bytes_;
-  FifoBuffer<std::string> local_replies_;
 
   // No request before the first may be resent, because a later one is in the log. Those before the
   // second may be in a part of the log that this copy has skipped.
@@ -237,10 +233,6 @@ class GatewayClient final : public ShardChannel {
   // The requests before this one were sent before a write was known to have failed on the primary,
   // and publish nothing.
   SequenceNumber failed_end_sequence_ = 0;
-  // The last invalidation waits behind the requests before the first. The client has been told of
-  // it ahead of the second.
-  SequenceNumber invalidation_end_sequence_ = 0;
-  SequenceNumber invalidated_sequence_ = 0;
   // These replies come from the log, and are used only if the stream does not deliver them.
   std::map<SequenceNumber, std::string> recovered_replies_;
   std::size_t recovered_bytes_ = 0;

@@ -3,13 +3,6 @@
 #include "base/codec.h"
 
 namespace keelkv::server {
-namespace {
-
-constexpr std::size_t kMaxSmallPayloadBytes = 16 * kKiB;
-constexpr std::size_t kMaxBytesBeforeLargePayload = 256 * kKiB;
-constexpr std::size_t kMaxBytesBeforeSmallPayload = 8 * kMiB;
-
-}  // namespace
 
 StreamNumber Link::open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver) {
   const StreamNumber number = std::exchange(next_number_, next_number_ + 2);
@@ -43,16 +36,6 @@ void Link::append_item(StreamNumber number, const Item& item) {
   end = store_varint(end, item.value);
   end = store_varint(end, item.payload.size());
   output_.append(header, static_cast<std::size_t>(end - header)).append(item.payload);
-}
-
-bool Link::has_space(std::size_t byte_count) {
-  const std::size_t max_bytes = byte_count > kMaxSmallPayloadBytes ? kMaxBytesBeforeLargePayload
-                                                                   : kMaxBytesBeforeSmallPayload;
-  if (queued_bytes_ + output_.size() < max_bytes) [[likely]] {
-    return true;
-  }
-  if (!std::exchange(needs_space_, true)) schedule_flush();
-  return false;
 }
 
 void Link::set_queued_bytes(std::size_t byte_count) {

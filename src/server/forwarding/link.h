@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/check.h"
 #include "base/result.h"
 #include "server/forwarding/protocol.h"
 
@@ -54,7 +55,26 @@ class Link {
   void send_deferrable_item(StreamNumber number, const Item& item);
   // Returns whether a payload of `byte_count` may be sent now. Large ones wait sooner, so that they
   // do not delay the small ones.
-  bool has_space(std::size_t byte_count);
+  bool has_space(std::size_t byte_count) {
+    const std::size_t max_bytes = byte_count > kMaxSmallPayloadBytes ? kMaxBytesBeforeLargePayload
+                                                                     : kMaxBytesBeforeSmallPayload;
+    if (queued_bytes_ + output_.size() < max_bytes) [[likely]] {
+      return true;
+    }
+    if (!std::exchange(needs_space_, true)) schedule_flush();
+    return false;
+  }
+
+  // Returns whether both ends are on one worker. A stream then calls its other end directly.
+  virtual bool is_local() const { return false; }
+  // Passes `item` to such an end at once. A large payload still takes the link's room until the
+  // next flush, so that a large transfer lets other work proceed.
+  void deliver_item(Receiver& receiver, const Item& item) {
+    if (item.payload.size() > kMaxSmallPayloadBytes) queued_bytes_ += item.payload.size();
+    const bool is_valid = receiver.handle_item(item);
+    KEELKV_CHECK(is_valid, "a local stream has an invalid item of type {}",
+                 std::to_underlying(item.type));
+  }
 
   // --- For the transport ---
 
@@ -81,6 +101,10 @@ class Link {
   bool needs_space() const { return needs_space_; }
 
  private:
+  static constexpr std::size_t kMaxSmallPayloadBytes = 16 * kKiB;
+  static constexpr std::size_t kMaxBytesBeforeLargePayload = 256 * kKiB;
+  static constexpr std::size_t kMaxBytesBeforeSmallPayload = 8 * kMiB;
+
   // Asks for a call of flush_items().
   virtual void schedule_flush() = 0;
   virtual void schedule_deferred_flush() { schedule_flush(); }

@@ -20,7 +20,17 @@ PrimaryStream::PrimaryStream(PortExecutor& port, Link& link, StreamNumber number
 }
 
 PrimaryStream::~PrimaryStream() {
+  detach_local_gateway();
   if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(number_);
+}
+
+void PrimaryStream::detach_local_gateway() {
+  if (local_gateway_ != nullptr) local_gateway_->detach_local_stream();
+}
+
+void PrimaryStream::send_item(const Item& item) {
+  local_gateway_ != nullptr ? link_->deliver_item(*local_gateway_, item)
+                            : link_->send_item(number_, item);
 }
 
 bool PrimaryStream::is_remote() const {
@@ -93,7 +103,8 @@ void PrimaryStream::report_commit() {
   const Lsn commit_lsn = tracker_.get_commit_lsn(fence_.term_id);
   if (commit_lsn <= reported_commit_lsn_) return;
   reported_commit_lsn_ = commit_lsn;
-  link_->send_deferrable_item(number_, {.type = ItemType::kCommit, .value = commit_lsn});
+  const Item item{.type = ItemType::kCommit, .value = commit_lsn};
+  local_gateway_ != nullptr ? send_item(item) : link_->send_deferrable_item(number_, item);
 }
 
 bool PrimaryStream::try_offer(Lsn lsn) {
@@ -149,6 +160,7 @@ void PrimaryStream::handle_link_space() {
 }
 
 void PrimaryStream::handle_link_close() {
+  detach_local_gateway();
   link_ = nullptr;
   port_.schedule_deferred_work();
 }
@@ -194,6 +206,13 @@ void PrimaryStreams::close_streams() {
   if (streams_.empty()) return;
   streams_.clear();
   handle_streams_change();
+}
+
+PrimaryStream* PrimaryStreams::find_stream(Lsn fence_lsn) const {
+  for (const auto& [node_name, stream] : streams_) {
+    if (stream->get_fence_lsn() == fence_lsn && stream->is_serving()) return stream.get();
+  }
+  return nullptr;
 }
 
 void PrimaryStreams::handle_streams_change() {

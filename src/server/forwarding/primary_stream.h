@@ -14,11 +14,12 @@
 namespace keelkv::server {
 
 class ForwardedClient;
+class Gateway;
 class PortExecutor;
 
 // Represents one stream. It waits until the copy is the primary, logs its fence, and then serves
 // requests for as long as that term and its link last.
-class PrimaryStream final : private Link::Receiver, private shard::CommitTracker::Waiter {
+class PrimaryStream final : public Link::Receiver, private shard::CommitTracker::Waiter {
  public:
   // The port's copy must outlive the stream.
   PrimaryStream(PortExecutor& port, Link& link, StreamNumber number, StreamRequest request);
@@ -34,6 +35,14 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   const std::string& get_site() const { return request_.site; }
   bool is_remote() const;
 
+  // --- For the gateway of the same copy ---
+
+  // While `gateway` is not null, the items go to it directly instead of over the link.
+  void set_local_gateway(Gateway* gateway) { local_gateway_ = gateway; }
+  ForwardedClient* find_client(SessionIndex index) const {
+    return index < clients_.size() ? clients_[index].get() : nullptr;
+  }
+
   // --- For its clients ---
 
   PortExecutor& get_port() const { return port_; }
@@ -45,7 +54,7 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   // Ends the stream and returns true if this primary is about to be replaced. The gateway then
   // sends the unanswered requests to the successor.
   bool try_close_for_failover();
-  void send_item(const Item& item) { link_->send_item(number_, item); }
+  void send_item(const Item& item);
   // After this has returned false, the client is woken.
   bool has_space(SessionIndex index, std::size_t byte_count);
   // Precedes replies, so that the gateway knows which state they may show.
@@ -68,14 +77,13 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   bool is_in_term() const;
   bool is_failover_pending() const;
   void close();
+  void detach_local_gateway();
   void advance_fence();
-  ForwardedClient* find_client(SessionIndex index) const {
-    return index < clients_.size() ? clients_[index].get() : nullptr;
-  }
 
   PortExecutor& port_;
   shard::CommitTracker& tracker_;
   Link* link_;
+  Gateway* local_gateway_ = nullptr;
   const StreamNumber number_;
   const StreamRequest request_;
   const bool may_offer_;
@@ -100,6 +108,8 @@ class PrimaryStreams {
   // Call this as deferred work, and after every change of the copy's state.
   void update_streams();
   void close_streams();
+  // Returns the open stream whose fence has `fence_lsn`, or null.
+  PrimaryStream* find_stream(Lsn fence_lsn) const;
   void apply_users();
   // Passes a keyspace event to the gateways on other nodes.
   void send_event(const Message& event);

@@ -61,6 +61,8 @@ class WorkerLinks::LocalLink final : public QueuedLink {
   LocalLink(WorkerLinks& links, const std::unique_ptr<LocalLink>& other_end, End end)
       : QueuedLink(links, end), other_end_(other_end) {}
 
+  bool is_local() const override { return true; }
+
  private:
   void flush() override {
     flush_items([this](std::string_view frame) {

@@ -1,4 +1,4 @@
-#include "server/forwarding/split_block.h"
+#include "server/connection/split_block.h"
 
 #include <cstring>
 
