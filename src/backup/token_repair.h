@@ -20,7 +20,7 @@ class TokenRepair {
 
   Status connect();
   const std::vector<io::Endpoint>& get_known_addresses() const {
-    return client_.get_known_addresss();
+    return client_.get_known_addresses();
   }
   // A token has only hashes of its keys, so this must name every selected key that the archived
   // state lacks, unless the selector is for a hash tag.

@@ -14,7 +14,7 @@ namespace keelkv::bench {
 // Represents an argument that Dataset::write_value() generates directly into the output.
 struct GeneratedValue {
   const Dataset& dataset;
-  const Request& request;
+  const LoadRequest& request;
   std::size_t size;
 };
 

@@ -22,7 +22,7 @@ class ConnectionPool::Connection final : private io::StreamHandler {
     return !requests_.empty() && progress_time_ < time;
   }
 
-  void send_request(Request request, MonotonicTime now) {
+  void send_request(LoadRequest request, MonotonicTime now) {
     if (!channel_) open();
     if (requests_.empty()) progress_time_ = now;
     std::string& output = channel_->get_stream().get_output();
@@ -79,7 +79,7 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   void handle_close(const Error&) override { close(MonotonicClock::now()); }
 
   void finish_request(const client::Channel::Replies& replies, MonotonicTime now) {
-    const Request request = take_request();
+    const LoadRequest request = take_request();
     progress_time_ = now;
     if (replies.first_error) [[unlikely]] {
       pool_.listener_.handle_error(pool_, request, *replies.first_error, now);
@@ -89,9 +89,9 @@ class ConnectionPool::Connection final : private io::StreamHandler {
     }
   }
 
-  Request take_request() {
+  LoadRequest take_request() {
     if (is_full()) pool_.available_.push_back(this);
-    const Request request = requests_.front();
+    const LoadRequest request = requests_.front();
     requests_.pop_front();
     --pool_.in_flight_count_;
     if (request.operation->is_write()) --pending_write_count_;
@@ -100,7 +100,7 @@ class ConnectionPool::Connection final : private io::StreamHandler {
 
   ConnectionPool& pool_;
   std::optional<client::Channel> channel_;
-  std::deque<Request> requests_;
+  std::deque<LoadRequest> requests_;
   MonotonicTime progress_time_;
   std::size_t pending_write_count_ = 0;
   std::size_t handshake_reply_count_ = 0;
@@ -123,7 +123,7 @@ void ConnectionPool::set_limits(PoolLimits limits) {
   connections_.clear();
 }
 
-void ConnectionPool::submit_request(const Request& request, MonotonicTime now) {
+void ConnectionPool::submit_request(const LoadRequest& request, MonotonicTime now) {
   while (connections_.size() < limits_.connection_count) {
     available_.push_back(connections_.emplace_back(std::make_unique<Connection>(*this)).get());
   }
@@ -155,7 +155,7 @@ void ConnectionPool::close_stalled_connections(MonotonicTime time, MonotonicTime
   }
 }
 
-void ConnectionPool::send_request(const Request& request, MonotonicTime now) {
+void ConnectionPool::send_request(const LoadRequest& request, MonotonicTime now) {
   Connection& connection = *available_.front();
   connection.send_request(request, now);
   has_used_first_available_ = !connection.is_full();

@@ -19,13 +19,13 @@ class PoolListener {
   virtual ~PoolListener() = default;
 
   // `replies` holds the replies to all of the request's commands; none is an error.
-  virtual void handle_reply(const Request& request, std::string_view replies,
+  virtual void handle_reply(const LoadRequest& request, std::string_view replies,
                             MonotonicTime now) = 0;
   // `error` is the first error reply, without its framing.
-  virtual void handle_error(ConnectionPool& pool, const Request& request, std::string_view error,
-                            MonotonicTime now) = 0;
+  virtual void handle_error(ConnectionPool& pool, const LoadRequest& request,
+                            std::string_view error, MonotonicTime now) = 0;
   // The connection closed or timed out. `outcome` is kNotExecuted if nothing was sent on it.
-  virtual void handle_loss(const Request& request, Outcome outcome, MonotonicTime now) = 0;
+  virtual void handle_loss(const LoadRequest& request, Outcome outcome, MonotonicTime now) = 0;
 };
 
 struct PoolLimits {
@@ -48,7 +48,7 @@ class ConnectionPool {
   // Closes all connections. They open at the next request. Precondition: no request is pending.
   void set_limits(PoolLimits limits);
 
-  void submit_request(const Request& request, MonotonicTime now);
+  void submit_request(const LoadRequest& request, MonotonicTime now);
 
   // Sends queued requests. Requests submitted until the next call then share another connection.
   void flush_queue(MonotonicTime now);
@@ -63,13 +63,13 @@ class ConnectionPool {
   // Closes the connections that have sent a request before `time` and have no reply to it yet.
   void close_stalled_connections(MonotonicTime time, MonotonicTime now);
 
-  std::deque<Request>& get_queue() { return queue_; }
+  std::deque<LoadRequest>& get_queue() { return queue_; }
 
  private:
   class Connection;
 
   bool can_send(MonotonicTime now) const { return !available_.empty() && now >= resume_time_; }
-  void send_request(const Request& request, MonotonicTime now);
+  void send_request(const LoadRequest& request, MonotonicTime now);
 
   io::EventLoop& loop_;
   const io::Endpoint endpoint_;
@@ -81,7 +81,7 @@ class ConnectionPool {
   // These are the connections with room in their pipeline. New requests go to the first.
   std::deque<Connection*> available_;
   bool has_used_first_available_ = false;
-  std::deque<Request> queue_;
+  std::deque<LoadRequest> queue_;
   std::size_t in_flight_count_ = 0;
   MonotonicTime resume_time_;
   MonotonicTime waiting_since_ = MonotonicTime::max();

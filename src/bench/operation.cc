@@ -30,17 +30,17 @@ std::optional<Version> parse_version(std::string_view text) {
   return std::in_range<Version>(value) ? std::optional<Version>(value) : std::nullopt;
 }
 
-bool check_ok(const Dataset&, Ledger&, const Request&, std::string_view replies) {
+bool check_ok(const Dataset&, Ledger&, const LoadRequest&, std::string_view replies) {
   return replies.starts_with("+OK\r\n");
 }
 
 template <std::int64_t kExpected>
-bool check_integer(const Dataset&, Ledger&, const Request&, std::string_view replies) {
+bool check_integer(const Dataset&, Ledger&, const LoadRequest&, std::string_view replies) {
   return ReplyReader(replies).read_integer() == kExpected;
 }
 
 // Loading adds no element if a request is repeated, so any count is right.
-bool check_any_count(const Dataset&, Ledger&, const Request&, std::string_view replies) {
+bool check_any_count(const Dataset&, Ledger&, const LoadRequest&, std::string_view replies) {
   return ReplyReader(replies).read_integer() >= 0;
 }
 
@@ -75,7 +75,7 @@ struct MatchRecord {
 };
 
 template <typename Kind>
-void encode_set(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_set(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   const Name key = Kind::make_key(dataset, request.value.item);
   const GeneratedValue value{dataset, request, Kind::get_size(dataset, request.value.item)};
   if (Kind::has_ttl(dataset)) {
@@ -86,12 +86,12 @@ void encode_set(const Dataset& dataset, const Request& request, std::string& out
 }
 
 template <typename Kind>
-void encode_get(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_get(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "GET", Kind::make_key(dataset, request.value.item));
 }
 
 template <typename Kind>
-bool check_get(const Dataset& dataset, Ledger& ledger, const Request& request,
+bool check_get(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
                std::string_view replies) {
   const Item item = request.value.item;
   return ledger.check_version(
@@ -99,14 +99,15 @@ bool check_get(const Dataset& dataset, Ledger& ledger, const Request& request,
       dataset.parse_value(item, Kind::get_size(dataset, item), ReplyReader(replies).read_string()));
 }
 
-void encode_refresh_session(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_refresh_session(const Dataset& dataset, const LoadRequest& request,
+                            std::string& output) {
   append_command(output, "EXPIRE", SessionString::make_key(dataset, request.value.item),
                  kTtlSeconds);
 }
 
 // These operations use inventories.
 
-Name make_inventory_key(const Dataset& dataset, const Request& request) {
+Name make_inventory_key(const Dataset& dataset, const LoadRequest& request) {
   return dataset.make_key("inventory:", request.value.item);
 }
 
@@ -114,11 +115,12 @@ Name make_inventory_field(std::uint32_t index) {
   return Name().append(kInventoryFieldPrefix).append_hex(index, 4);
 }
 
-std::uint32_t get_inventory_index(const Dataset& dataset, const Request& request) {
+std::uint32_t get_inventory_index(const Dataset& dataset, const LoadRequest& request) {
   return request.random_detail % dataset.get_inventory_size(request.value.item);
 }
 
-void encode_load_inventory(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_load_inventory(const Dataset& dataset, const LoadRequest& request,
+                           std::string& output) {
   const std::uint32_t size = dataset.get_inventory_size(request.value.item);
   begin_command(output, 2 * size, "HSET", make_inventory_key(dataset, request), "gold", "0",
                 "loadout", "0", "matches", "0");
@@ -128,34 +130,35 @@ void encode_load_inventory(const Dataset& dataset, const Request& request, std::
   }
 }
 
-void encode_read_quantity(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_read_quantity(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "HGET", make_inventory_key(dataset, request),
                  make_inventory_field(get_inventory_index(dataset, request)));
 }
 
-bool check_quantity(const Dataset& dataset, Ledger&, const Request& request,
+bool check_quantity(const Dataset& dataset, Ledger&, const LoadRequest& request,
                     std::string_view replies) {
   return parse_version(ReplyReader(replies).read_string()) ==
          dataset.get_quantity(request.value.item, get_inventory_index(dataset, request));
 }
 
-void encode_read_versioned_field(const Dataset& dataset, const Request& request,
+void encode_read_versioned_field(const Dataset& dataset, const LoadRequest& request,
                                  std::string& output) {
   const std::string_view field = request.value.field == Field::kLoadout ? "loadout" : "matches";
   append_command(output, "HGET", make_inventory_key(dataset, request), field);
 }
 
-bool check_versioned_field(const Dataset&, Ledger& ledger, const Request& request,
+bool check_versioned_field(const Dataset&, Ledger& ledger, const LoadRequest& request,
                            std::string_view replies) {
   return ledger.check_version(request.value, request.version,
                               parse_version(ReplyReader(replies).read_string()));
 }
 
-void encode_read_inventory(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_read_inventory(const Dataset& dataset, const LoadRequest& request,
+                           std::string& output) {
   append_command(output, "HGETALL", make_inventory_key(dataset, request));
 }
 
-bool check_inventory_field(const Dataset& dataset, Ledger& ledger, const Request& request,
+bool check_inventory_field(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
                            std::string_view field, std::optional<Version> value) {
   const Item item = request.value.item;
   if (field.starts_with(kInventoryFieldPrefix)) {
@@ -167,7 +170,7 @@ bool check_inventory_field(const Dataset& dataset, Ledger& ledger, const Request
   return field == "matches" && ledger.check_version({item, Field::kMatchCount}, 0, value);
 }
 
-bool check_inventory(const Dataset& dataset, Ledger& ledger, const Request& request,
+bool check_inventory(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
                      std::string_view replies) {
   const std::size_t field_count =
       dataset.get_inventory_size(request.value.item) + kVersionedInventoryFieldCount;
@@ -181,17 +184,17 @@ bool check_inventory(const Dataset& dataset, Ledger& ledger, const Request& requ
   return true;
 }
 
-void encode_add_gold(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_add_gold(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "HINCRBY", make_inventory_key(dataset, request), "gold", "1");
 }
 
-bool check_added_gold(const Dataset&, Ledger& ledger, const Request& request,
+bool check_added_gold(const Dataset&, Ledger& ledger, const LoadRequest& request,
                       std::string_view replies) {
   return ledger.check_counter(request.value, request.version + 1,
                               ReplyReader(replies).read_integer());
 }
 
-void encode_set_loadout(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_set_loadout(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "HSET", make_inventory_key(dataset, request), "loadout", request.version);
 }
 
@@ -203,7 +206,7 @@ std::string compute_sha1_hex(std::string_view text) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-void encode_settle_with_script(const Dataset& dataset, const Request& request,
+void encode_settle_with_script(const Dataset& dataset, const LoadRequest& request,
                                std::string& output) {
   static const std::string kScriptSha1 = compute_sha1_hex(kSettleScript);
   const std::string_view command = request.sends_script_body ? "EVAL" : "EVALSHA";
@@ -213,7 +216,7 @@ void encode_settle_with_script(const Dataset& dataset, const Request& request,
                  GeneratedValue{dataset, request, kResultBytes}, kTtlSeconds);
 }
 
-void encode_settle_with_transaction(const Dataset& dataset, const Request& request,
+void encode_settle_with_transaction(const Dataset& dataset, const LoadRequest& request,
                                     std::string& output) {
   append_command(output, "MULTI");
   append_command(output, "HSET", make_inventory_key(dataset, request), "matches", request.version);
@@ -222,18 +225,18 @@ void encode_settle_with_transaction(const Dataset& dataset, const Request& reque
   append_command(output, "EXEC");
 }
 
-bool check_settlement_transaction(const Dataset&, Ledger&, const Request&,
+bool check_settlement_transaction(const Dataset&, Ledger&, const LoadRequest&,
                                   std::string_view replies) {
   return replies.starts_with("+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:0\r\n+OK\r\n");
 }
 
 // These operations use leaderboards.
 
-Name make_leaderboard_key(const Dataset& dataset, const Request& request) {
+Name make_leaderboard_key(const Dataset& dataset, const LoadRequest& request) {
   return dataset.make_key("leaderboard:", dataset.get_first_member(request.value.item));
 }
 
-void encode_load_scores(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_load_scores(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   const Item first = request.value.item;
   const std::uint32_t count =
       std::min(Dataset::kMembersPerBlock, dataset.get_options().item_count - first);
@@ -244,48 +247,50 @@ void encode_load_scores(const Dataset& dataset, const Request& request, std::str
   }
 }
 
-void encode_update_score(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_update_score(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "ZADD", make_leaderboard_key(dataset, request),
                  dataset.compute_score(request.value.item, request.version),
                  Dataset::make_member(request.value.item));
 }
 
-void encode_read_score(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_read_score(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "ZSCORE", make_leaderboard_key(dataset, request),
                  Dataset::make_member(request.value.item));
 }
 
-bool check_score(const Dataset& dataset, Ledger& ledger, const Request& request,
+bool check_score(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
                  std::string_view replies) {
   return ledger.check_version(
       request.value, request.version,
       dataset.parse_score(request.value.item, ReplyReader(replies).read_score()));
 }
 
-void encode_read_rank(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_read_rank(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   append_command(output, "ZREVRANK", make_leaderboard_key(dataset, request),
                  Dataset::make_member(request.value.item));
 }
 
 // Other threads change the other members' scores, so only the range of the rank is known.
-bool check_rank(const Dataset& dataset, Ledger&, const Request& request, std::string_view replies) {
+bool check_rank(const Dataset& dataset, Ledger&, const LoadRequest& request,
+                std::string_view replies) {
   const std::int64_t rank = ReplyReader(replies).read_integer();
   return rank >= 0 && rank < dataset.get_member_count(request.value.item);
 }
 
 // Half of the requests are for the top page, and half for a page at any depth.
-std::uint32_t get_page_start(const Dataset& dataset, const Request& request) {
+std::uint32_t get_page_start(const Dataset& dataset, const LoadRequest& request) {
   const std::uint32_t member_count = dataset.get_member_count(request.value.item);
   return request.random_detail % 2 == 0 ? 0 : request.random_detail / 2 % member_count;
 }
 
-void encode_read_page(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_read_page(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   const std::int64_t start = get_page_start(dataset, request);
   append_command(output, "ZREVRANGE", make_leaderboard_key(dataset, request), start,
                  start + kPageSize - 1, "WITHSCORES");
 }
 
-bool check_page(const Dataset& dataset, Ledger&, const Request& request, std::string_view replies) {
+bool check_page(const Dataset& dataset, Ledger&, const LoadRequest& request,
+                std::string_view replies) {
   const std::uint32_t member_count = dataset.get_member_count(request.value.item);
   const std::size_t row_count =
       std::min(kPageSize, member_count - get_page_start(dataset, request));

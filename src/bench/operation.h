@@ -14,7 +14,7 @@ namespace keelkv::bench {
 
 struct Operation;
 
-struct Request {
+struct LoadRequest {
   const Operation* operation = nullptr;
   // Latency counts from this time, not from the time of sending.
   MonotonicTime intended_time;
@@ -40,9 +40,9 @@ struct Operation {
   // The operation applies only to items that are a multiple of this.
   std::uint32_t item_stride = 1;
   std::uint8_t command_count = 1;
-  void (*encode)(const Dataset& dataset, const Request& request, std::string& output) = nullptr;
+  void (*encode)(const Dataset& dataset, const LoadRequest& request, std::string& output) = nullptr;
   // `replies` holds one complete reply per command, none of them an error.
-  bool (*check)(const Dataset& dataset, Ledger& ledger, const Request& request,
+  bool (*check)(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
                 std::string_view replies) = nullptr;
 
   bool is_write() const { return write_kind != WriteKind::kNone; }

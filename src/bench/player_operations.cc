@@ -44,7 +44,7 @@ constexpr std::size_t kIndexDigitCount = 3;
 // Represents one key of one player.
 class KeyContents {
  public:
-  KeyContents(const Dataset& dataset, const Request& request, std::size_t key_index)
+  KeyContents(const Dataset& dataset, const LoadRequest& request, std::size_t key_index)
       : records_(dataset.get_records()),
         key_(kPlayerKeys[key_index]),
         name_(dataset.make_key(key_.prefix, request.value.item)),
@@ -103,7 +103,7 @@ class KeyContents {
   }
 
   bool check_value(std::size_t index, std::string_view value, Ledger& ledger,
-                   const Request& request) const {
+                   const LoadRequest& request) const {
     if (!is_versioned(index)) return value == make_value(index, 0);
     const std::optional<Version> version =
         has_numbers() ? std::optional<Version>(resp::parse_int64(value))
@@ -135,7 +135,7 @@ class KeyContents {
 };
 
 // A load may be repeated, so a list or a stream is deleted first.
-void encode_load(const KeyContents& key, const Request& /*request*/, std::string& output) {
+void encode_load(const KeyContents& key, const LoadRequest& /*request*/, std::string& output) {
   const std::size_t count = key.count_elements();
   const Layout layout = key.get_layout();
   if (layout == Layout::kString)
@@ -160,7 +160,7 @@ void encode_load(const KeyContents& key, const Request& /*request*/, std::string
   append_command(output, "EXEC");
 }
 
-void encode_update(const KeyContents& key, const Request& request, std::string& output) {
+void encode_update(const KeyContents& key, const LoadRequest& request, std::string& output) {
   const std::string_view value = key.make_value(0, request.version);
   switch (key.get_layout()) {
     case Layout::kString:
@@ -174,7 +174,7 @@ void encode_update(const KeyContents& key, const Request& request, std::string& 
   }
 }
 
-void encode_read_all(const KeyContents& key, const Request& /*request*/, std::string& output) {
+void encode_read_all(const KeyContents& key, const LoadRequest& /*request*/, std::string& output) {
   switch (key.get_layout()) {
     case Layout::kString:
       return append_command(output, "GET", key.get_name());
@@ -189,7 +189,8 @@ void encode_read_all(const KeyContents& key, const Request& /*request*/, std::st
   }
 }
 
-bool check_all(const KeyContents& key, Ledger& ledger, const Request& request, ReplyReader reader) {
+bool check_all(const KeyContents& key, Ledger& ledger, const LoadRequest& request,
+               ReplyReader reader) {
   const std::size_t count = key.count_elements();
   if (key.get_layout() != Layout::kString &&
       reader.read_array_size() != (key.has_element_names() ? 2 * count : count)) {
@@ -214,34 +215,34 @@ bool check_all(const KeyContents& key, Ledger& ledger, const Request& request, R
   return true;
 }
 
-void encode_read_field(const KeyContents& key, const Request& request, std::string& output) {
+void encode_read_field(const KeyContents& key, const LoadRequest& request, std::string& output) {
   append_command(output, "HGET", key.get_name(),
                  key.make_element_name(request.random_detail % key.count_elements()));
 }
 
-bool check_field(const KeyContents& key, Ledger& ledger, const Request& request,
+bool check_field(const KeyContents& key, Ledger& ledger, const LoadRequest& request,
                  ReplyReader reader) {
   return key.check_value(request.random_detail % key.count_elements(), reader.read_string(), ledger,
                          request);
 }
 
 // The audit checks what was loaded. This finds an error inside the reply of EXEC.
-bool check_load(const Dataset&, Ledger&, const Request&, std::string_view replies) {
+bool check_load(const Dataset&, Ledger&, const LoadRequest&, std::string_view replies) {
   return !replies.contains("\r\n-");
 }
 
 // An update creates no element.
-bool check_update(const Dataset&, Ledger&, const Request&, std::string_view replies) {
+bool check_update(const Dataset&, Ledger&, const LoadRequest&, std::string_view replies) {
   return replies.starts_with("+OK\r\n") || replies.starts_with(":0\r\n");
 }
 
 template <std::size_t kIndex, auto kEncode>
-void encode_for_key(const Dataset& dataset, const Request& request, std::string& output) {
+void encode_for_key(const Dataset& dataset, const LoadRequest& request, std::string& output) {
   kEncode(KeyContents(dataset, request, kIndex), request, output);
 }
 
 template <std::size_t kIndex, auto kCheck>
-bool check_for_key(const Dataset& dataset, Ledger& ledger, const Request& request,
+bool check_for_key(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
                    std::string_view replies) {
   return kCheck(KeyContents(dataset, request, kIndex), ledger, request, ReplyReader(replies));
 }

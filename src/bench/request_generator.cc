@@ -72,24 +72,24 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
   for (Item& item : upcoming_items_) item = draw_skewed_item();
 }
 
-Request RequestGenerator::generate_request() {
+LoadRequest RequestGenerator::generate_request() {
   if (requests_per_login_ > 0) {
-    if (std::optional<Request> request = continue_login()) return *request;
+    if (std::optional<LoadRequest> request = continue_login()) return *request;
   }
   const Operation* operation = &draw_operation();
   if (operation->is_write()) {
-    if (std::optional<Request> request = generate_write(*operation)) return *request;
+    if (std::optional<LoadRequest> request = generate_write(*operation)) return *request;
     // Nearly every value has a write in flight.
     operation = workload_.operations.front().operation;
   }
-  Request request = make_request(*operation, take_item());
+  LoadRequest request = make_request(*operation, take_item());
   // All threads write to a leaderboard, so it counts as hot at all times.
   request.is_hot =
       operation->field == Field::kScore || ledger_.is_any_write_pending(request.value.item);
   return request;
 }
 
-void RequestGenerator::finish_request(const Request& request, Outcome outcome) {
+void RequestGenerator::finish_request(const LoadRequest& request, Outcome outcome) {
   if (!request.operation->is_write()) return;
   ledger_.finish_write(request.value, request.operation->write_kind, outcome);
   if (request.operation == &kRecordMatch && outcome == Outcome::kAcknowledged) {
@@ -104,7 +104,7 @@ void RequestGenerator::start_scan(std::span<const Operation* const> operations) 
   scan_position_ = 0;
 }
 
-std::optional<Request> RequestGenerator::generate_scan_request() {
+std::optional<LoadRequest> RequestGenerator::generate_scan_request() {
   const std::uint64_t item_count = items_.end - items_.first;
   while (scan_position_ < item_count * scan_operations_.size()) {
     const Operation& operation = *scan_operations_[scan_position_ % scan_operations_.size()];
@@ -131,7 +131,7 @@ Item RequestGenerator::get_ranked_item(std::uint64_t rank) const {
 }
 
 // A player who logs in reads each of their keys.
-std::optional<Request> RequestGenerator::continue_login() {
+std::optional<LoadRequest> RequestGenerator::continue_login() {
   const std::span<const Operation* const> reads = workload_.audit_operations;
   if (request_count_since_login_ >= std::max<std::size_t>(requests_per_login_, reads.size())) {
     request_count_since_login_ = 0;
@@ -155,7 +155,7 @@ const Operation& RequestGenerator::draw_operation() {
   return *workload_.operations[found - cumulative_weights_.begin()].operation;
 }
 
-std::optional<Request> RequestGenerator::generate_write(const Operation& operation) {
+std::optional<LoadRequest> RequestGenerator::generate_write(const Operation& operation) {
   while (&operation == &kRecordMatch && !unsettled_players_.empty()) {
     const Item player = unsettled_players_.front();
     unsettled_players_.pop_front();
@@ -170,15 +170,15 @@ std::optional<Request> RequestGenerator::generate_write(const Operation& operati
   return std::nullopt;
 }
 
-Request RequestGenerator::begin_write(const Operation& operation, Item item) {
-  Request request = make_request(operation, item);
+LoadRequest RequestGenerator::begin_write(const Operation& operation, Item item) {
+  LoadRequest request = make_request(operation, item);
   const Version version = ledger_.begin_write(request.value, operation.write_kind);
   if (operation.write_kind == WriteKind::kStore) request.version = version;
   request.waits_for_aof = waits_for_aof_;
   return request;
 }
 
-Request RequestGenerator::make_request(const Operation& operation, Item item) {
+LoadRequest RequestGenerator::make_request(const Operation& operation, Item item) {
   const ValueId value{item - item % operation.item_stride, operation.field};
   const bool is_on_leaderboard = operation.field == Field::kScore;
   return {.operation = &operation,

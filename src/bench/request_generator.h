@@ -27,12 +27,12 @@ class RequestGenerator {
   RequestGenerator(const Options& options, const Dataset& dataset, Ledger& ledger, ItemRange items);
 
   // Returns a request of the workload's mix. finish_request() must follow.
-  Request generate_request();
-  void finish_request(const Request& request, Outcome outcome);
+  LoadRequest generate_request();
+  void finish_request(const LoadRequest& request, Outcome outcome);
 
   // A scan applies each of `operations` to each item. Its writes store version 0.
   void start_scan(std::span<const Operation* const> operations);
-  std::optional<Request> generate_scan_request();
+  std::optional<LoadRequest> generate_scan_request();
 
  private:
   // Items are drawn this far ahead of their use, to prefetch their ledger entries.
@@ -41,11 +41,11 @@ class RequestGenerator {
   Item draw_skewed_item();
   Item get_ranked_item(std::uint64_t rank) const;
   Item take_item();
-  std::optional<Request> continue_login();
+  std::optional<LoadRequest> continue_login();
   const Operation& draw_operation();
-  std::optional<Request> generate_write(const Operation& operation);
-  Request begin_write(const Operation& operation, Item item);
-  Request make_request(const Operation& operation, Item item);
+  std::optional<LoadRequest> generate_write(const Operation& operation);
+  LoadRequest begin_write(const Operation& operation, Item item);
+  LoadRequest make_request(const Operation& operation, Item item);
 
   const Dataset& dataset_;
   Ledger& ledger_;

@@ -31,12 +31,12 @@ Router::Router(io::EventLoop& loop, const Options& options, const Dataset& datas
       dataset_(dataset),
       listener_(listener),
       pools_by_slot_(kSlotCount, &get_pool(topology.front().endpoints.front())),
-      known_addresss_(options.seed_endpoints),
+      known_addresses_(options.seed_endpoints),
       random_(generate_random_integer()),
       flush_hook_(loop, [this] { flush_pools(); }),
       check_timer_(loop, [this] { check_pools(); }) {
   for (const auto& [slots, endpoints] : topology) assign_slots(slots, endpoints.front());
-  add_known_addresss(topology);
+  add_known_addresses(topology);
   check_timer_.start_after(kCheckInterval);
 }
 
@@ -46,12 +46,12 @@ void Router::configure(PoolLimits limits, RetryPolicy policy) {
   for (const auto& [endpoint, pool] : pools_) pool->set_limits(limits);
 }
 
-void Router::handle_reply(const Request& request, std::string_view replies, MonotonicTime now) {
+void Router::handle_reply(const LoadRequest& request, std::string_view replies, MonotonicTime now) {
   listener_.handle_success(request, replies, now);
   flush_hook_.schedule();
 }
 
-void Router::handle_error(ConnectionPool& pool, const Request& request, std::string_view error,
+void Router::handle_error(ConnectionPool& pool, const LoadRequest& request, std::string_view error,
                           MonotonicTime now) {
   flush_hook_.schedule();
   const std::string_view code = error.substr(0, error.find(' '));
@@ -59,7 +59,7 @@ void Router::handle_error(ConnectionPool& pool, const Request& request, std::str
     follow_redirect(pool, request.slot, error);
     retry_request(request, code, now);
   } else if (code == "NOSCRIPT") {
-    Request with_script = request;
+    LoadRequest with_script = request;
     with_script.sends_script_body = true;
     retry_request(with_script, code, now);
   } else if (is_one_of(code, kRetryCodes) || (code == "OOM" && policy_.retries_oom)) {
@@ -77,7 +77,7 @@ void Router::handle_error(ConnectionPool& pool, const Request& request, std::str
   }
 }
 
-void Router::handle_loss(const Request& request, Outcome outcome, MonotonicTime now) {
+void Router::handle_loss(const LoadRequest& request, Outcome outcome, MonotonicTime now) {
   fail_or_retry(request, outcome, "connection lost", now);
 }
 
@@ -91,12 +91,12 @@ ConnectionPool& Router::get_pool(const io::Endpoint& endpoint) {
   return *pool;
 }
 
-void Router::add_known_addresss(const Topology& topology) {
-  std::set<io::Endpoint> endpoints(known_addresss_.begin(), known_addresss_.end());
+void Router::add_known_addresses(const Topology& topology) {
+  std::set<io::Endpoint> endpoints(known_addresses_.begin(), known_addresses_.end());
   for (const SlotOwners& owners : topology) {
     endpoints.insert(owners.endpoints.begin(), owners.endpoints.end());
   }
-  known_addresss_.assign(endpoints.begin(), endpoints.end());
+  known_addresses_.assign(endpoints.begin(), endpoints.end());
 }
 
 void Router::follow_redirect(ConnectionPool& pool, Slot slot, std::string_view error) {
@@ -122,7 +122,7 @@ void Router::assign_slots(SlotRange slots, const io::Endpoint& primary) {
   std::fill(&pools_by_slot_[slots.first], &pools_by_slot_[slots.last] + 1, &get_pool(primary));
 }
 
-void Router::retry_request(const Request& request, std::string_view code, MonotonicTime now) {
+void Router::retry_request(const LoadRequest& request, std::string_view code, MonotonicTime now) {
   if (now - request.intended_time > policy_.timeout) {
     listener_.handle_failure(request, Outcome::kNotExecuted, code);
   } else {
@@ -131,7 +131,7 @@ void Router::retry_request(const Request& request, std::string_view code, Monoto
   }
 }
 
-void Router::fail_or_retry(const Request& request, Outcome outcome, std::string_view code,
+void Router::fail_or_retry(const LoadRequest& request, Outcome outcome, std::string_view code,
                            MonotonicTime now) {
   if (outcome == Outcome::kUnknown && request.operation->is_write() &&
       !policy_.are_writes_idempotent) {
@@ -150,7 +150,7 @@ void Router::check_pools() {
   const MonotonicTime now = MonotonicClock::now();
   bool has_unresponsive_pool = false;
   for (const auto& [endpoint, pool] : pools_) {
-    std::deque<Request>& queue = pool->get_queue();
+    std::deque<LoadRequest>& queue = pool->get_queue();
     for (; !queue.empty() && now - queue.front().intended_time > policy_.timeout;
          queue.pop_front()) {
       listener_.handle_failure(queue.front(), Outcome::kNotExecuted, "timeout before sending");
@@ -169,7 +169,7 @@ void Router::check_pools() {
 }
 
 void Router::query_topology() {
-  const io::Endpoint& endpoint = known_addresss_[random_.generate_below(known_addresss_.size())];
+  const io::Endpoint& endpoint = known_addresses_[random_.generate_below(known_addresses_.size())];
   queries_[query_count_++ % kMaxQueryCount] = std::make_unique<TopologyQuery>(
       loop_, endpoint, options_, [this](const Result<Topology>& topology) {
         if (topology) replace_unresponsive_primaries(*topology);
@@ -189,11 +189,12 @@ void Router::replace_unresponsive_primaries(const Topology& topology) {
     }
   }
   for (ConnectionPool* pool : replaced_pools) reroute_queue(*pool, now);
-  if (!replaced_pools.empty()) add_known_addresss(topology);
+  if (!replaced_pools.empty()) add_known_addresses(topology);
 }
 
 void Router::reroute_queue(ConnectionPool& pool, MonotonicTime now) {
-  for (const Request& request : std::exchange(pool.get_queue(), {})) submit_request(request, now);
+  for (const LoadRequest& request : std::exchange(pool.get_queue(), {}))
+    submit_request(request, now);
 }
 
 }  // namespace keelkv::bench

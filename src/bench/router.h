@@ -16,9 +16,10 @@ class RouterListener {
  public:
   virtual ~RouterListener() = default;
 
-  virtual void handle_success(const Request& request, std::string_view replies,
+  virtual void handle_success(const LoadRequest& request, std::string_view replies,
                               MonotonicTime now) = 0;
-  virtual void handle_failure(const Request& request, Outcome outcome, std::string_view code) = 0;
+  virtual void handle_failure(const LoadRequest& request, Outcome outcome,
+                              std::string_view code) = 0;
   virtual void handle_retry() = 0;
 };
 
@@ -41,7 +42,7 @@ class Router final : private PoolListener {
   // Precondition: no request is pending.
   void configure(PoolLimits limits, RetryPolicy policy);
 
-  void submit_request(const Request& request, MonotonicTime now) {
+  void submit_request(const LoadRequest& request, MonotonicTime now) {
     pools_by_slot_[request.slot]->submit_request(request, now);
     flush_hook_.schedule();
   }
@@ -50,16 +51,17 @@ class Router final : private PoolListener {
   // The oldest query is dropped, which gives each a timeout.
   static constexpr std::size_t kMaxQueryCount = 128;
 
-  void handle_reply(const Request& request, std::string_view replies, MonotonicTime now) override;
-  void handle_error(ConnectionPool& pool, const Request& request, std::string_view error,
+  void handle_reply(const LoadRequest& request, std::string_view replies,
                     MonotonicTime now) override;
-  void handle_loss(const Request& request, Outcome outcome, MonotonicTime now) override;
+  void handle_error(ConnectionPool& pool, const LoadRequest& request, std::string_view error,
+                    MonotonicTime now) override;
+  void handle_loss(const LoadRequest& request, Outcome outcome, MonotonicTime now) override;
 
   ConnectionPool& get_pool(const io::Endpoint& endpoint);
-  void add_known_addresss(const Topology& topology);
+  void add_known_addresses(const Topology& topology);
   void follow_redirect(ConnectionPool& pool, Slot slot, std::string_view error);
-  void retry_request(const Request& request, std::string_view code, MonotonicTime now);
-  void fail_or_retry(const Request& request, Outcome outcome, std::string_view code,
+  void retry_request(const LoadRequest& request, std::string_view code, MonotonicTime now);
+  void fail_or_retry(const LoadRequest& request, Outcome outcome, std::string_view code,
                      MonotonicTime now);
   void flush_pools();
   void check_pools();
@@ -77,7 +79,7 @@ class Router final : private PoolListener {
   RetryPolicy policy_;
   std::map<io::Endpoint, std::unique_ptr<ConnectionPool>> pools_;
   std::vector<ConnectionPool*> pools_by_slot_;
-  std::vector<io::Endpoint> known_addresss_;
+  std::vector<io::Endpoint> known_addresses_;
   std::array<std::unique_ptr<TopologyQuery>, kMaxQueryCount> queries_;
   std::size_t query_count_ = 0;
   std::optional<io::Endpoint> redirect_target_;  // This is the latest one since the last check.

@@ -162,7 +162,7 @@ void Worker::generate_open_loop_requests(MonotonicTime now) {
 }
 
 void Worker::submit_request(MonotonicTime intended_time, MonotonicTime now) {
-  std::optional<Request> request;
+  std::optional<LoadRequest> request;
   if (now < phase_.end_time && phase_.request_limit > 0) {
     --phase_.request_limit;
     if (pending_count_ >= kMaxPendingRequestCount && phase_.rate > 0) {
@@ -190,7 +190,8 @@ MonotonicTime Worker::get_next_intended_time() const {
   return round_up(next_arrival_time_, options_.arrival_interval);
 }
 
-void Worker::handle_success(const Request& request, std::string_view replies, MonotonicTime now) {
+void Worker::handle_success(const LoadRequest& request, std::string_view replies,
+                            MonotonicTime now) {
   if (!request.operation->check(dataset_, ledger_, request, replies)) [[unlikely]] {
     record_wrong_answer(request, replies);
   }
@@ -198,7 +199,7 @@ void Worker::handle_success(const Request& request, std::string_view replies, Mo
   finish_request(request, Outcome::kAcknowledged);
 }
 
-void Worker::handle_failure(const Request& request, Outcome outcome, std::string_view code) {
+void Worker::handle_failure(const LoadRequest& request, Outcome outcome, std::string_view code) {
   statistics_->record_errors(code, 1);
   if (outcome == Outcome::kUnknown && request.operation->is_write()) {
     ++statistics_->unknown_write_count;
@@ -208,13 +209,13 @@ void Worker::handle_failure(const Request& request, Outcome outcome, std::string
   finish_request(request, outcome);
 }
 
-void Worker::finish_request(const Request& request, Outcome outcome) {
+void Worker::finish_request(const LoadRequest& request, Outcome outcome) {
   if (phase_.kind == PhaseKind::kMeasurement) generator_.finish_request(request, outcome);
   --pending_count_;
   generate_hook_->schedule();
 }
 
-void Worker::record_latency(const Request& request, MonotonicTime now) {
+void Worker::record_latency(const LoadRequest& request, MonotonicTime now) {
   const std::uint64_t latency_ns = (now - request.intended_time).count();
   if (request.operation->is_write()) {
     statistics_->write_latency.record(latency_ns);
@@ -228,7 +229,7 @@ void Worker::record_latency(const Request& request, MonotonicTime now) {
       .record(latency_ns);
 }
 
-void Worker::record_wrong_answer(const Request& request, std::string_view replies) {
+void Worker::record_wrong_answer(const LoadRequest& request, std::string_view replies) {
   constexpr std::size_t kMaxQuotedBytes = 120;
   ++statistics_->wrong_answer_count;
   if (statistics_->wrong_answer_examples.size() == Statistics::kMaxExampleCount) return;

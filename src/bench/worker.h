@@ -39,8 +39,9 @@ class Worker final : private RouterListener {
   std::future<std::unique_ptr<Statistics>> take_statistics();
 
  private:
-  void handle_success(const Request& request, std::string_view replies, MonotonicTime now) override;
-  void handle_failure(const Request& request, Outcome outcome, std::string_view code) override;
+  void handle_success(const LoadRequest& request, std::string_view replies,
+                      MonotonicTime now) override;
+  void handle_failure(const LoadRequest& request, Outcome outcome, std::string_view code) override;
   void handle_retry() override { ++statistics_->retry_count; }
 
   void run_thread(const std::vector<ClientGroup>& groups, std::promise<void>& started);
@@ -51,9 +52,9 @@ class Worker final : private RouterListener {
   void generate_open_loop_requests(MonotonicTime now);
   void submit_request(MonotonicTime intended_time, MonotonicTime now);
   MonotonicTime get_next_intended_time() const;
-  void finish_request(const Request& request, Outcome outcome);
-  void record_latency(const Request& request, MonotonicTime now);
-  void record_wrong_answer(const Request& request, std::string_view replies);
+  void finish_request(const LoadRequest& request, Outcome outcome);
+  void record_latency(const LoadRequest& request, MonotonicTime now);
+  void record_wrong_answer(const LoadRequest& request, std::string_view replies);
 
   const Options& options_;
   const Dataset& dataset_;

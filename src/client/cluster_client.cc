@@ -55,7 +55,7 @@ Request make_fence_request(Slot slot, std::string_view fence_id) {
 
 ClusterClient::ClusterClient(ClusterOptions options)
     : options_(std::move(options)),
-      known_addresss_(options_.seed_endpoints),
+      known_addresses_(options_.seed_endpoints),
       fence_id_(generate_random_hex(kFenceIdLength)) {}
 
 ClusterClient::~ClusterClient() = default;
@@ -104,7 +104,7 @@ Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint,
   }
   primaries_.assign(kSlotCount, endpoint);
   // The next refresh asks this server first, so that two primaries do not alternate.
-  std::ranges::rotate(known_addresss_, std::ranges::find(known_addresss_, endpoint));
+  std::ranges::rotate(known_addresses_, std::ranges::find(known_addresses_, endpoint));
   return {};
 }
 
@@ -126,7 +126,7 @@ Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
   for (const auto& [slots, nodes] : slot_map) {
     std::fill(&primaries[slots.first], &primaries[slots.last] + 1, nodes.front());
     for (const io::Endpoint& node : nodes) {
-      if (std::ranges::count(known_addresss_, node) == 0) known_addresss_.push_back(node);
+      if (std::ranges::count(known_addresses_, node) == 0) known_addresses_.push_back(node);
     }
   }
   if (const auto missing = std::ranges::find(primaries, io::Endpoint());
@@ -141,14 +141,14 @@ Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
 // Each call starts with another node, because an isolated one keeps reporting an old topology.
 Status ClusterClient::refresh_topology() {
   Status status = make_error(ErrorCode::kInvalidArgument, "no address was given");
-  for (std::size_t attempt = known_addresss_.size(); attempt > 0; --attempt) {
-    const io::Endpoint endpoint = known_addresss_.front();
-    std::ranges::rotate(known_addresss_, known_addresss_.begin() + 1);
+  for (std::size_t attempt = known_addresses_.size(); attempt > 0; --attempt) {
+    const io::Endpoint endpoint = known_addresses_.front();
+    std::ranges::rotate(known_addresses_, known_addresses_.begin() + 1);
     status = fetch_topology(endpoint);
     if (status || !is_unavailable(status.error())) break;
     for (const io::Endpoint& fallback : std::exchange(options_.fallback_endpoints, {})) {
-      if (std::ranges::count(known_addresss_, fallback) == 0)
-        known_addresss_.insert(known_addresss_.end() - 1, fallback);
+      if (std::ranges::count(known_addresses_, fallback) == 0)
+        known_addresses_.insert(known_addresses_.end() - 1, fallback);
     }
   }
   return status;

@@ -65,7 +65,7 @@ class ClusterClient {
   bool is_standalone() const { return is_standalone_; }
   // Returns the primary of each slot.
   const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
-  const std::vector<io::Endpoint>& get_known_addresss() const { return known_addresss_; }
+  const std::vector<io::Endpoint>& get_known_addresses() const { return known_addresses_; }
   // Returns the lowest slot of each primary.
   std::vector<Slot> list_first_slots() const;
 
@@ -117,7 +117,7 @@ class ClusterClient {
   io::EventLoop loop_;
   std::map<io::Endpoint, std::unique_ptr<Connection>> connections_;
   // These are the seeds and every node that a topology named.
-  std::vector<io::Endpoint> known_addresss_;
+  std::vector<io::Endpoint> known_addresses_;
   std::vector<io::Endpoint> primaries_;
   bool is_standalone_ = false;
   // A fenced write executes only while the token of its slot and this ID is unused.

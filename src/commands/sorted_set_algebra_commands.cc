@@ -63,7 +63,7 @@ struct Source {
   }
 };
 
-struct Request {
+struct AlgebraRequest {
   std::vector<Source> sources;
   Aggregate aggregate = Aggregate::kSum;
   bool includes_scores = false;
@@ -97,9 +97,9 @@ Aggregate read_aggregate(ArgumentReader& reader) {
   throw_syntax_error();
 }
 
-Request parse_request(CommandContext& context, Operation operation, Output output) {
+AlgebraRequest parse_request(CommandContext& context, Operation operation, Output output) {
   const std::size_t count_index = output == kStore ? 2 : 1;
-  Request request{.sources = open_sources(context, count_index)};
+  AlgebraRequest request{.sources = open_sources(context, count_index)};
   const bool combines_scores = operation != kDifference && output != kCount;
   ArgumentReader reader(context.arguments, count_index + 1 + request.sources.size());
   while (reader.has_next()) {
@@ -134,7 +134,8 @@ double combine_scores(Aggregate aggregate, double total, double score) {
 // source is one, only the members of the other sources are collected and sorted.
 class Union {
  public:
-  Union(const CommandContext& context, const Request& request) : aggregate_(request.aggregate) {
+  Union(const CommandContext& context, const AlgebraRequest& request)
+      : aggregate_(request.aggregate) {
     for (const Source& source : request.sources) source.add_work(context, kChangeWork);
     std::span<const Source> collected = request.sources;
     if (collected.back().sorted_set != nullptr && collected.back().weight > 0 &&
@@ -187,7 +188,7 @@ class Union {
   std::size_t size_ = 0;
 };
 
-void visit_intersection(const CommandContext& context, const Request& request,
+void visit_intersection(const CommandContext& context, const AlgebraRequest& request,
                         store::SortedSet::Visitor visit) {
   const Source& smallest = request.sources.front();
   const std::size_t work_per_member = request.sources.size() * kLookupWork;
@@ -204,7 +205,7 @@ void visit_intersection(const CommandContext& context, const Request& request,
   });
 }
 
-void visit_difference(const CommandContext& context, const Request& request,
+void visit_difference(const CommandContext& context, const AlgebraRequest& request,
                       store::SortedSet::Visitor visit) {
   // Sources smaller than the first are merged, so that many small ones cost one lookup per member.
   const Source& first = request.sources.front();
@@ -230,8 +231,8 @@ void visit_difference(const CommandContext& context, const Request& request,
   });
 }
 
-std::vector<ScoredMember> compute_members(const CommandContext& context, const Request& request,
-                                          Operation operation) {
+std::vector<ScoredMember> compute_members(const CommandContext& context,
+                                          const AlgebraRequest& request, Operation operation) {
   std::vector<ScoredMember> members;
   const auto collect = [&](const ScoredMember& entry) {
     announce_insertion(members).push_back(entry);
@@ -245,7 +246,7 @@ std::vector<ScoredMember> compute_members(const CommandContext& context, const R
 
 template <Operation kOperation>
 void execute_with_reply(CommandContext& context) {
-  const Request request = parse_request(context, kOperation, kReply);
+  const AlgebraRequest request = parse_request(context, kOperation, kReply);
   std::vector<ScoredMember> members = compute_members(context, request, kOperation);
   const MemberArrayWriter writer(
       context.reply, MemberArrayWriter::select_layout(context.reply, request.includes_scores),
@@ -263,7 +264,7 @@ void execute_with_store(CommandContext& context) {
     store_members(context, context.arguments[1], count, produce,
                   kEvents[std::to_underlying(kOperation)]);
   };
-  const Request request = parse_request(context, kOperation, kStore);
+  const AlgebraRequest request = parse_request(context, kOperation, kStore);
   if constexpr (kOperation == kUnion) {
     const Union members(context, request);
     store(members.size(), [&](auto visit) { members.visit_members(visit); });
@@ -274,7 +275,7 @@ void execute_with_store(CommandContext& context) {
 }
 
 void execute_zintercard(CommandContext& context) {
-  const Request request = parse_request(context, kIntersection, kCount);
+  const AlgebraRequest request = parse_request(context, kIntersection, kCount);
   std::size_t count = 0;
   visit_intersection(context, request,
                      [&](const ScoredMember&) { return ++count != request.max_count; });

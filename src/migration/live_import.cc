@@ -185,8 +185,8 @@ class LiveImport {
         std::max<std::size_t>(kTotalLoadThreadCount / shards_.size(), 1);
     for (const SourceShard& shard : shards_) {
       if (std::ranges::count(followers_, shard, &ShardFollower::get_shard) > 0) continue;
-      options_.source.fallback_endpoints = source_.get_known_addresss();
-      options_.target.fallback_endpoints = target_.get_known_addresss();
+      options_.source.fallback_endpoints = source_.get_known_addresses();
+      options_.target.fallback_endpoints = target_.get_known_addresses();
       followers_.emplace_back(options_, owner_id_, shard, thread_count, counters_);
     }
   }

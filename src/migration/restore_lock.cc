@@ -75,7 +75,7 @@ class RestoreLock::Target final : public transfer::ImportTarget {
 
 Status RestoreLock::connect() {
   KEELKV_RETURN_IF_ERROR(client_.refresh_topology());
-  options_.fallback_endpoints = client_.get_known_addresss();
+  options_.fallback_endpoints = client_.get_known_addresses();
   return {};
 }
 

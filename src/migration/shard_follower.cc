@@ -266,7 +266,7 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
     const MonotonicTime start_time = MonotonicClock::now();
     for (const Slot slot : shard_.slots) writer.add_reset(slot, origin);
     KEELKV_RETURN_IF_ERROR(writer.flush());
-    options_.target.fallback_endpoints = target_.get_known_addresss();
+    options_.target.fallback_endpoints = target_.get_known_addresses();
     KEELKV_RETURN_IF_ERROR(load_snapshot(options_, snapshot, writer, load_thread_count_,
                                          stop_source_.get_token(), counters_.loaded_key_count));
     print_event(fmt::format("loaded {} bytes in {:.2f} s", snapshot(SIZE_MAX)->contents.size(),

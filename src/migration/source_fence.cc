@@ -61,8 +61,8 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
   // A node can be listed under another address than the one at which it has answered.
   std::map<std::string, ClusterNode> listed_nodes_by_id;
   std::set<std::string> answered_ids;
-  std::set<io::Endpoint> pending(source_.get_known_addresss().begin(),
-                                 source_.get_known_addresss().end());
+  std::set<io::Endpoint> pending(source_.get_known_addresses().begin(),
+                                 source_.get_known_addresses().end());
   while (!pending.empty()) {
     const std::vector<io::Endpoint> nodes(pending.begin(), pending.end());
     const auto infos = source_.execute_on_nodes(nodes, {"INFO", "server", "replication"});

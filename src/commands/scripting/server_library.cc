@@ -25,7 +25,7 @@ constexpr std::size_t kMaxLogMessageBytes = 1024;
 // This is the cost of the call itself. A slow command reports its own work.
 constexpr std::size_t kStepsPerCommand = 64;
 
-using Request = absl::InlinedVector<std::string_view, 16>;
+using CallArguments = absl::InlinedVector<std::string_view, 16>;
 
 // Raises {err = "ERR cause"}.
 [[noreturn]] void raise_api_error(lua_State* lua, std::string_view cause) {
@@ -42,7 +42,7 @@ ScriptCall& get_current_call(lua_State* lua) {
 }
 
 // Views the arguments on the Lua stack as `request`. Returns the error if they are invalid.
-std::optional<std::string_view> read_request(lua_State* lua, Request& request) {
+std::optional<std::string_view> read_request(lua_State* lua, CallArguments& request) {
   const int argument_count = lua_gettop(lua);
   if (argument_count == 0) return "Please specify at least one argument for this call";
   for (int index = 1; index <= argument_count; ++index) {
@@ -64,7 +64,7 @@ std::optional<std::string_view> read_request(lua_State* lua, Request& request) {
 bool push_command_reply(lua_State* lua) {
   Sandbox& sandbox = Sandbox::get_instance(lua);
   ScriptCall& call = get_current_call(lua);
-  Request request;
+  CallArguments request;
   if (const std::optional<std::string_view> error = read_request(lua, request)) {
     push_single_field_table(lua, "err", fmt::format("ERR {}", *error));
     return true;
@@ -95,7 +95,7 @@ int call_command_protected(lua_State* lua) {
 
 int check_command_permissions(lua_State* lua) {
   Environment& environment = get_current_call(lua).get_environment();
-  Request request;
+  CallArguments request;
   if (const auto error = read_request(lua, request)) raise_api_error(lua, *error);
   const CommandSpec* spec = environment.get_command_table().resolve_command(request);
   if (spec == nullptr) raise_api_error(lua, "Invalid command passed to server.acl_check_cmd()");
