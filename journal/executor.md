@@ -1,5 +1,7 @@
 # The command executor, and requests that cannot yield
 
+The classes are superseded by [request-path.md](request-path.md).
+
 The ways in which a request waits are superseded by [request-states.md](request-states.md).
 
 Times in this entry come from a shared machine with a load average of 30 to 50. They show orders of magnitude only.

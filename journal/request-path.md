@@ -1,0 +1,61 @@
+# The connection, the channel and the executor
+
+This supersedes the class structure in [executor.md](executor.md), and the local link in [forwarding.md](forwarding.md).
+
+## The problem
+
+`Session` was one object with six levels of inheritance and 71 fields. It served as a direct client, as a gateway's client and as a forwarded client,
+and 68 lines outside `forwarding/` tested which. An endpoint for all shards needs a connection that can have many executors, which inheritance cannot give.
+
+- **Outcomes were text.** 21 places parsed a reply again. A script that returned `READONLY inventory is locked` counted as a refused write, and the `PUBLISH` behind it was refused.
+  So did a redirected block that only read, because every `EXEC` counted as a write.
+- **A client of the primary's own site paid twice.** Its request was framed, copied, parsed and dispatched again on the same thread.
+- **The simulator ran a test subclass** in place of the session, and no scheduler.
+
+## The design
+
+[The architecture](../docs/contributors/architecture.md#sessions-channels-and-executors) has the classes. These were the choices.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What do handlers take? | A `Session`, which has what both kinds of client share. A handler that takes a `ClientConnection` must be `kNoScript`, or its row does not compile. | Only a connection: `WAIT`, `AUTH`, `INFO` and `PUBLISH` also run on the primary, in blocks and scripts. |
+| Where do a direct client's replies wait? | In the session's gate, into which the handlers write | In the executor's own gate, then in `PendingRequests`: one more copy and queue for every request, and no gain with one shard |
+| How does a site client reach its own copy? | By a function call on an ordinary stream, with its fence and receipts | Like a direct client, resending what the gate refuses. That saves the receipt and one copy, but is a second way to recover replies, watches, blocked pops and tracking after a failover. A router needs the receipt anyway. |
+| One queue or two? | The connection's `PendingRequests` has the order. Each `GatewayClient` has its own requests. | One queue: the link numbers requests without gaps for each stream, so a connection with many shards needs a queue for each. |
+| How does an outcome cross the link? | An item before the reply, only after a failure and only if the gateway has asked for it | A field in every reply costs every request, and needs a second encoding beside release 0.4. |
+| How does the connection do I/O? | Through a `ClientTransport` that it owns | A subclass with the socket saves an allocation, but starts the chain again. |
+
+The seven closing flags became two ordered enums. Three of them had implied each other.
+
+None of the rejected options was built, so their costs are estimates from the code.
+
+### What a connection with many shards adds
+
+- `dispatch_request()` picks a `GatewayClient` by slot, and each entry of `PendingRequests` names its channel. A channel whose reply is not the oldest keeps it, as it keeps one that is not yet durable. Its credit bounds that.
+- The connection's own `ShardExecutor` then only runs the handlers of connection commands. It already works on a port without a copy.
+- `GatewayClient` still reads receipts from its port's copy, and takes the watches and the route from its connection's port.
+
+## Measurements
+
+MEASUREMENTS
+
+## What went wrong
+
+- **A regression script relied on the bug.** It simulated a refusal on the primary with `redis.error_reply('OOM simulated')`. It now writes a value above `max_memory`.
+- **A function call can reach a session whose requests are parsed.** The scheduler parses several sessions before it executes any, and the arguments point into their input.
+  A local gateway that appended to that input during its own turn would have left them dangling, so `ForwardedClient` keeps such bytes until its wakeup. This was found by reading.
+- **A function call has no backpressure.** A reply of 500 MB would have been copied in one step. Large items on a local stream therefore still take the link's room until its next flush.
+
+## Tests
+
+`tests/unit/server/client_connection_test.cc` runs each case on a direct address, over a link and on a local stream. `clients/script_error_text_refuses_pipelined_publish`
+and `clients/redirected_read_block_refuses_publisher` show the two bugs with processes. Every simulator test with clients now runs the real connection and scheduler.
+
+## What remains
+
+- Code still reads an error's text in four places. `guess_failure()` does it for receipts and for a primary of release 0.4, so a script's own error that is recovered from the log can still refuse a message.
+  `WriteLimits` undoes a script that reports `OOM` or `MIGRATING` after a refused write, because only the text shows what the script tells its client.
+  A token's block stores nothing after `NOSCRIPT` and four similar errors of its commands. A gateway compares the reply to its probe for an overdue pop with `:0`.
+- `GatewayClient` still has resends, credit and blocking in one class, and edits a resent timeout in the request's bytes.
+- A fork and the offload thread still have an environment each. They share the check of the limits and the `Failure`.
+- `read_committed_version`, `spread_connections`, `feed_interval` and `min_append_interval` stay settings. They are documented, so a constant would either reject a configuration file or silently ignore it.
