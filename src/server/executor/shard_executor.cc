@@ -108,7 +108,9 @@ Dispatch ShardExecutor::submit_request(const ClientRequest& request) {
     return execute_session_command(request);
   }
   const AccessPolicy& policy = session_.get_access_policy();
-  shard::Operation operation{.slot = request.slot, .located_key = request.first_key};
+  shard::Operation operation{.slot = {}, .located_key = request.first_key};
+  // Copying the whole slot would stall on the narrower stores of locate_request().
+  if (request.slot) operation.slot.emplace(*request.slot);
   operation.access = policy.select_access(spec.flags, request.slot.has_value());
   if (!request.slot && policy.may_run_on_replica(spec, request.arguments))
     operation.access = shard::Access::kReplicaRead;

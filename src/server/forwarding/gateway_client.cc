@@ -199,7 +199,7 @@ Dispatch GatewayClient::submit_block() {
 }
 
 GatewayClient::ForwardedRequest* GatewayClient::add_request(std::uint32_t flags,
-                                                            std::optional<Slot> slot,
+                                                            const std::optional<Slot>& slot,
                                                             bool is_block) {
   const Router& router = client_.get_router();
   if (!router.may_forward(slot, client_.get_view())) [[unlikely]] {

@@ -145,7 +145,8 @@ class GatewayClient final : public ShardChannel {
   Dispatch submit_block();
   void execute_locally(const ClientRequest& request, MonotonicTime& now);
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
-  ForwardedRequest* add_request(std::uint32_t flags, std::optional<Slot> slot, bool is_block);
+  ForwardedRequest* add_request(std::uint32_t flags, const std::optional<Slot>& slot,
+                                bool is_block);
   // Makes the primary refuse the request if it publishes. If the primary has executed it already,
   // its messages are dropped here.
   [[gnu::cold]] void forbid_messages(SequenceNumber sequence);
