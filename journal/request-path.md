@@ -44,6 +44,11 @@ MEASUREMENTS
 - **A regression script relied on the bug.** It simulated a refusal on the primary with `redis.error_reply('OOM simulated')`. It now writes a value above `max_memory`.
 - **A function call can reach a session whose requests are parsed.** The scheduler parses several sessions before it executes any, and the arguments point into their input.
   A local gateway that appended to that input during its own turn would have left them dangling, so `ForwardedClient` keeps such bytes until its wakeup. This was found by reading.
+- **A function call comes earlier than a frame.** The gateway saw the first part of a 190 MiB reply before the primary's side had reserved it, found room for a third copy, and then lost the connection.
+  `test_large_reply_stays_within_the_memory_limit` failed. The reservation now comes first.
+- **A shed `EXEC` skips the dispatch.** The primary learned only there whether a block writes, so a script behind a shed block committed without its message.
+  An independent model tester found it; `clients/shed_block_lets_script_lose_message` is its test. Each queued command now sets the flag.
+- **An `optional<Slot>` that is copied right after it is set stalls** on its two narrow stores. That was 60% of the samples in `GatewayClient::submit_request()`.
 - **A function call has no backpressure.** A reply of 500 MB would have been copied in one step. Large items on a local stream therefore still take the link's room until its next flush.
 
 ## Tests

@@ -55,6 +55,10 @@ void ForwardedClient::handle_wakeup() {
   if (!late_input_.empty()) [[unlikely]] {
     receive_requests(std::exchange(late_input_, {}));
   }
+  // A local gateway checks the memory budget at the first part of a large reply.
+  if (get_executor().has_finished_slow_request()) [[unlikely]] {
+    account_buffers();
+  }
   send_replies();
   if (has_waiting_requests() || get_executor().has_due_retry()) schedule_turn();
   account_buffers();
@@ -259,15 +263,16 @@ void ForwardedClient::execute_checked_request(const ClientRequest& request,
 bool ForwardedClient::take_framing(const ClientRequest& request) {
   const commands::CommandSpec& spec = *request.spec;
   if (find_command_queue() != nullptr) {
-    is_writing_block_ = (get_command_queue().flags & kWriteFlags) != 0;
     if (spec.has_flag(kExecutesQueue)) return false;
     std::optional<Slot> slot;
     merge_key_slots(spec, request.arguments, slot);
     get_command_queue().add_command(spec, request.arguments, slot);
+    is_writing_block_ |= spec.has_flag(kWriteFlags);
   } else if (spec.has_flag(kHasToken)) {
     return false;
   } else if (spec.name == "multi") {
     set_command_queue(std::make_shared<CommandQueue>());
+    is_writing_block_ = false;
   } else {
     get_watches().clear();
   }
