@@ -37,7 +37,18 @@ None of the rejected options was built, so their costs are estimates from the co
 
 ## Measurements
 
-MEASUREMENTS
+`bench/request_cost.py` gives the user CPU time of one pipelined request. These are the medians of four alternating runs, at a load average of 120 on 32 cores.
+Runs of one build differed by up to 25%, so only the primary's own site shows a clear gain, and the direct rows show no loss.
+
+| Address | `SET`, 0.4.0 | `SET` | `GET`, 0.4.0 | `GET` |
+|---|---|---|---|---|
+| Direct | 625 ns | 502 ns | 251 ns | 234 ns |
+| Site of the primary | 1,053 ns | 833 ns | 520 ns | 416 ns |
+| Another site, without the replay | 1,077 ns | 934 ns | 563 ns | 553 ns |
+
+The target was 20% less on a site address. The primary's own site reaches it, and another site does not: its request is still parsed on two nodes.
+There the gateway only stopped hashing the key and reading the clock, which takes about 40 ns.
+In a profile of the primary's site, the bookkeeping of a `GET` for a resend takes about 130 ns, and its copies up to 40 ns.
 
 ## What went wrong
 

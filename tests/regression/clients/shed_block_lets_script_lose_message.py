@@ -17,7 +17,9 @@ from regression.support.cluster_helpers import SmallCluster, get_site, get_site_
 
 READ_REQUEST = encode_command("EVAL_RO", "local x = 0 for i = 1, 10000 do x = x + i end", 1, "key")
 READ_COUNT = 500
-PUBLISHING_SCRIPT = "redis.call('SET', KEYS[1], 1) redis.call('PUBLISH', 'events', ARGV[1]) return 1"
+PUBLISHING_SCRIPT = (
+    "redis.call('SET', KEYS[1], 1) redis.call('PUBLISH', 'events', ARGV[1]) return 1"
+)
 ROUND_COUNT = 10
 
 
@@ -33,7 +35,9 @@ def overload_worker(address, stop_event):
 def main():
     with SmallCluster(1, site_delay_ms=20) as cluster:
         primary = cluster.get_primary()
-        address = get_site_address(next(site for site in "abc" if site != get_site(primary["node"])))
+        address = get_site_address(
+            next(site for site in "abc" if site != get_site(primary["node"]))
+        )
         subscriber, client = Connection(address, 3), Connection(address, 30)
         subscriber.call("SUBSCRIBE", "events")
         client.call("GET", "key")
@@ -45,10 +49,14 @@ def main():
         block = [("MULTI",), ("INCR", "key"), *[("PING",)] * IS_CONTROL, ("EXEC",)]
         applied_rounds, outcomes = set(), collections.Counter()
         for round_index in range(ROUND_COUNT):
-            client.socket.sendall(READ_REQUEST * READ_COUNT + b"".join(encode_command(*c) for c in block))
+            client.socket.sendall(
+                READ_REQUEST * READ_COUNT + b"".join(encode_command(*c) for c in block)
+            )
             time.sleep(0.1)
             client.send("EVAL", PUBLISHING_SCRIPT, 1, "result", round_index)
-            *_, block_reply, script_reply = [client.receive() for _ in range(READ_COUNT + len(block) + 1)]
+            *_, block_reply, script_reply = [
+                client.receive() for _ in range(READ_COUNT + len(block) + 1)
+            ]
             if isinstance(block_reply, ErrorReply) and "overloaded" in block_reply:
                 outcomes[str(script_reply)[:40]] += 1
                 if script_reply == 1:
