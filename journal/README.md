@@ -60,6 +60,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [shard-time.md](shard-time.md): A shard's time is the median of several machines' clocks.
 - [client-tracking.md](client-tracking.md): The port that owns a connection tracks its keys, and invalidates them only after the commit.
 - [wait-for-replicas.md](wait-for-replicas.md): `WAIT` polls the replicas' positions, and does not wait for one that is down.
+- [request-path.md](request-path.md): A connection submits requests to channels, outcomes are typed, and a site client on the primary costs a function call.
 
 ## Data structures and memory
 

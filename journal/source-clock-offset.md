@@ -17,6 +17,20 @@ There is no bound for a command that precedes the connection, because a former p
 
 The cutover refuses clocks that differ by over 1 s. Shifting the deadlines by the offset was rejected: it is wrong for every deadline that an application gave as an absolute time.
 
+`SORT ... STORE` with a pattern that names a hash field had the same fault, without any offset: 9 of 10 lists kept a field that Valkey had hidden. It gets the same option and check (`migration/migrated_sort_stores_expired_field`).
+
 **Test.** `migration/source_clock_offset_loses_data`.
 
 **Cost.** At most one `INFO` for each batch with a `COPY`, and three requests before the pause of a cutover. A clock that steps forward by over 1 s and back again between two readings is not detected.
+
+## A revived field
+
+**Open.** Valkey 9.1 and Redis 8.8 replicate `HPERSIST` with all its fields, also those that had expired, and Valkey does so for `HEXPIRE` too. KeelKV then changes the expired field's deadline.
+The source's later `HDEL` repairs that, unless the cutover's pause stops it: an independent model tester found 2 to 12 revived fields in each of 3 runs. `migration/cutover_revives_expired_field` is an expected failure.
+
+Neither option was built.
+
+| Option | Expected result |
+|---|---|
+| `SOURCETIME` and a reload, as for `COPY` | After a load the import lags, so every refresh of a lifetime shorter than the lag is ambiguous, and causes the next load. An application with sliding lifetimes could never be migrated. |
+| Remember the keys of such commands for some seconds, and compare them with the source during the pause | The source's user needs to read keys, the pause grows with the write rate, and a backlog of expiry can outlast any period. This is the one to try. |

@@ -11,6 +11,7 @@
 #include "commands/key_count.h"
 #include "commands/scan.h"
 #include "commands/shard_counters.h"
+#include "commands/source_time.h"
 #include "store/compression/memory_report.h"
 #include "store/keyspace_reader.h"
 #include "store/types/hash.h"
@@ -81,34 +82,26 @@ void check_database_index(std::string_view argument) {
 }
 
 // Valkey's COPY omits expired fields, and its replication stream does not say which ones.
-// `source_time` is a reading of the source's clock after it has executed the command.
-void refuse_copy_of_expiring_fields(CommandContext& context, UnixMilliseconds source_time) {
-  constexpr std::int64_t kMaxClockStepMs = 1000;
+void refuse_copy_of_expiring_fields(CommandContext& context, const SourceTime& source_time) {
   const store::Hash* const hash = context.transaction.open(context.arguments[1]).get_hash();
   const auto earliest = hash != nullptr ? hash->find_earliest_deadline() : std::nullopt;
-  if (earliest && earliest->deadline_ms - kMaxClockStepMs < source_time)
-    throw_error("AMBIGUOUS only the source knows which fields had expired");
+  if (earliest) source_time.refuse_expired_field(context, earliest->deadline_ms);
 }
 
 void execute_copy(CommandContext& context) {
   bool replaces_destination = false;
-  std::optional<UnixMilliseconds> source_time;
+  SourceTime source_time;
   for (ArgumentReader reader(context.arguments, 3); reader.has_next();) {
     if (reader.accept_keyword("replace")) {
       replaces_destination = true;
     } else if (reader.accept_keyword("db", 1)) {
       check_database_index(reader.read_next());
-    } else if (context.is_replicated && reader.accept_keyword("sourcetime", 1)) {
-      source_time = parse_integer(reader.read_next());
-    } else {
+    } else if (!source_time.accept_option(context, reader)) {
       throw_syntax_error();
     }
   }
   if (context.arguments[1] == context.arguments[2]) throw_same_object_error();
-  if (context.is_replicated) {
-    refuse_copy_of_expiring_fields(context,
-                                   source_time ? *source_time : context.transaction.get_now_ms());
-  }
+  if (context.is_replicated) refuse_copy_of_expiring_fields(context, source_time);
   const Key source = context.transaction.open_without_value(context.arguments[1]);
   Key destination = context.transaction.open_without_value(context.arguments[2]);
   const bool is_allowed = source.exists() && (replaces_destination || !destination.exists());

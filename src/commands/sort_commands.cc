@@ -10,6 +10,7 @@
 #include "commands/families.h"
 #include "commands/key_access.h"
 #include "commands/scan.h"
+#include "commands/source_time.h"
 #include "store/types/list.h"
 #include "store/types/set.h"
 #include "store/types/sorted_set.h"
@@ -27,6 +28,7 @@ struct SortOptions {
   std::optional<std::string_view> weight_pattern;
   std::vector<std::string_view> result_patterns;
   std::optional<std::string_view> destination;
+  SourceTime source_time;
 };
 
 struct SortItem {
@@ -70,7 +72,7 @@ SortOptions parse_sort_options(const CommandContext& context, bool allows_store)
       const std::string_view pattern = reader.read_next();
       if (pattern != "#") check_pattern_slot(context, pattern, "GET");
       options.result_patterns.push_back(pattern);
-    } else {
+    } else if (!options.source_time.accept_option(context, reader)) {
       throw_syntax_error();
     }
   }
@@ -79,7 +81,8 @@ SortOptions parse_sort_options(const CommandContext& context, bool allows_store)
 
 // Replaces the first '*' of `pattern` with `element` and reads that string, or after "->" a field
 // of that hash. "#" is the element itself.
-std::optional<std::string_view> read_by_pattern(CommandContext& context, std::string_view pattern,
+std::optional<std::string_view> read_by_pattern(CommandContext& context, const SortOptions& options,
+                                                std::string_view pattern,
                                                 std::string_view element) {
   if (pattern == "#") return element;
   const std::size_t star_index = pattern.find('*');
@@ -107,7 +110,9 @@ std::optional<std::string_view> read_by_pattern(CommandContext& context, std::st
   }
   const auto field =
       key.get_type() == ValueType::kHash ? find_field(key, field_name) : std::nullopt;
-  return field ? std::optional(field->value) : std::nullopt;
+  if (!field) return std::nullopt;
+  options.source_time.refuse_expired_field(context, field->deadline_ms);
+  return field->value;
 }
 
 std::vector<SortItem> read_items(const CommandContext& context, const Key& key) {
@@ -157,7 +162,7 @@ void sort_items(CommandContext& context, const SortOptions& options, std::vector
                 std::size_t sorted_count) {
   for (SortItem& item : items) {
     const auto weight =
-        read_by_pattern(context, options.weight_pattern.value_or("#"), item.element);
+        read_by_pattern(context, options, options.weight_pattern.value_or("#"), item.element);
     if (options.is_alphabetic) {
       item.text = weight;
     } else if (weight) {
@@ -209,7 +214,7 @@ void execute_sort(CommandContext& context) {
   const auto visit_results = [&](auto visit) {
     for (const SortItem& item : items) {
       for (const std::string_view pattern : options.result_patterns) {
-        visit(read_by_pattern(context, pattern, item.element));
+        visit(read_by_pattern(context, options, pattern, item.element));
       }
     }
   };

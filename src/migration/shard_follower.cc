@@ -55,6 +55,14 @@ struct Batch {
   bool requests_acknowledgement = false;
 };
 
+// Such a command needs the option SOURCETIME.
+bool may_read_expired_field(const client::Request& request) {
+  const auto names_field = [](std::string_view argument) { return argument.contains("->"); };
+  return commands::is_keyword(request.command.front(), "copy") ||
+         (commands::is_keyword(request.command.front(), "sort") &&
+          std::ranges::any_of(request.command, names_field));
+}
+
 // Advances the offset and the selected database of `checkpoint`.
 Result<Batch> read_batch(StreamReader& reader, const Options& options, SourceClock& clock,
                          Origin& checkpoint) {
@@ -76,7 +84,7 @@ Result<Batch> read_batch(StreamReader& reader, const Options& options, SourceClo
     batch.changes_libraries |= translation->changes_libraries;
     batch.write_count += translation->requests.empty() ? 0 : 1;
     for (client::Request& request : translation->requests) {
-      if (commands::is_keyword(request.command.front(), "copy")) {
+      if (may_read_expired_field(request)) {
         const UnixMilliseconds time = clock.find_latest_execution_time(checkpoint.offset);
         request.command.insert(request.command.end(), {"SOURCETIME", std::to_string(time)});
       }
