@@ -10,6 +10,7 @@
 | One settings entry for each drained node | `add-node` replaces a `NodeRecord`, and nodes compare theirs with the configuration. An entry for a site would make `undrain --node` ambiguous, so a site stands for its present nodes. |
 | The preferred nodes stay | `undrain` then restores the earlier placement without a rebalancing. |
 | A drained copy campaigns last, but campaigns | Excluding it would make a shard unavailable although a current copy runs. If it wins by chance, the controller hands the shard on. |
+| A node also announces that it is drained | At first only the map counted. After `undrain`, the substitute sent clients to a node whose map was older, and that sent them back: up to 35 redirections without a fault, and 979 while its log node hung. A gateway now returns only when both the map and its own status say so (`topology/undrain_causes_redirection_loop`). |
 | `/ready` and the list of problems ignore it | A rolling restart waits for both. |
 | The controller may stay on a drained node | Another node can look available and still be unable to win the system log. The role moves on SIGTERM. |
 

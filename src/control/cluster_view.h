@@ -52,6 +52,7 @@ struct NodeView {
   std::vector<log::PathDelay> path_delays;
   bool has_paused = false;       // It has recently stopped for longer than its lease.
   bool responds_slowly = false;  // Its SlowNodeMonitor has decided this.
+  bool is_drained = false;       // Its own cluster map says so, which may be outdated.
   // The SlowCopyMonitor derives these two from all nodes' delays.
   std::set<ShardId> slow_copies;    // These are or recently were slower than another copy.
   std::set<ShardId> faster_copies;  // A handover to one of these would lower its shard's latency.

@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/release.h"
 #include "control/election_order.h"
+#include "control/planning/draining.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
 #include "control/removed_log_nodes.h"
@@ -413,6 +414,7 @@ void ControlNode::run_update() {
   }
   system_log_.set_eligible(may_be_controller(map, view_, self_));
 
+  local_status_.set_drained(is_drained(map, self_.name));
   publish_topology();
   publish_memory_headroom();
   check_copy_sizes();

@@ -83,6 +83,10 @@ bool LocalStatus::set_responds_slowly(bool responds_slowly) {
   return record_urgency(has_changed);
 }
 
+void LocalStatus::set_drained(bool is_drained) {
+  has_node_changed_ |= record_urgency(std::exchange(node_.is_drained, is_drained) != is_drained);
+}
+
 void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
   has_node_changed_ |= std::exchange(node_.certificate_expiry_time, time) != time;
 }
@@ -130,7 +134,8 @@ NodeStatus LocalStatus::make_empty_status() const {
           .certificate_expiry_time = node_.certificate_expiry_time,
           .path_delays = node_.path_delays,
           .has_paused = node_.has_paused,
-          .responds_slowly = node_.responds_slowly};
+          .responds_slowly = node_.responds_slowly,
+          .is_drained = node_.is_drained};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
@@ -144,6 +149,7 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   node.has_paused = status.has_paused;
   is_urgent |=
       std::exchange(node.responds_slowly, status.responds_slowly) != status.responds_slowly;
+  is_urgent |= std::exchange(node.is_drained, status.is_drained) != status.is_drained;
   node.path_delays = std::move(status.path_delays);
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;

@@ -26,6 +26,7 @@ class LocalStatus {
   void set_paused(bool has_paused);
   // Returns whether that is a change.
   bool set_responds_slowly(bool responds_slowly);
+  void set_drained(bool is_drained);
   void set_certificate_expiry_time(UnixMilliseconds time);
   void set_path_delays(std::vector<log::PathDelay> delays);
   // Returns whether the node has reached or left its limit, which the others need to know at once.

@@ -228,6 +228,7 @@ struct NodeStatus {
   ClusterVersion supported_version = kNewestClusterVersion;
   bool has_paused = false;
   bool responds_slowly = false;
+  bool is_drained = false;
 };
 
 struct Reply {

@@ -78,7 +78,7 @@ KEELKV_MAP_PAIR(std::string, std::set<ShardId>, LaggingLogs, node, shard_ids);
 KEELKV_MAP_STRUCT(control::NodeStatus, NodeStatus, version, memory_capacity_bytes, resident_bytes,
                   is_shutting_down, changed_copies, removed_copies, certificate_expiry_time,
                   path_delays, is_complete, lagging_logs, supported_version, has_paused,
-                  responds_slowly);
+                  responds_slowly, is_drained);
 KEELKV_MAP_STRUCT(control::Reply, Reply, request_id, error, result);
 KEELKV_MAP_STRUCT(control::AdminRequest, AdminRequest, subcommand, arguments);
 KEELKV_MAP_STRUCT(control::AdminReply, AdminReply, error, json);

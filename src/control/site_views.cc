@@ -88,6 +88,9 @@ class SiteViewBuilder {
     // isolated keeps them, because they cannot reach another site either.
     const bool is_usable = is_isolated_ ? copy.node_name != own_name_
                                         : copy.is_serving && view_.is_available(copy.node_name);
+    // A node whose map lacks the end of its drain would redirect the clients back.
+    const bool is_node_drained =
+        is_drained(map_, copy.node_name) || view_.get_node(copy.node_name).is_drained;
     // Release 0.4 would redirect the clients back to a slow node.
     const bool is_slow =
         view_.get_node(copy.node_name).responds_slowly && map_.get_version() >= ClusterVersion::k4;
@@ -95,7 +98,7 @@ class SiteViewBuilder {
             !is_usable,
             !copy.is_reachable,
             is_slow,
-            is_drained(map_, copy.node_name),
+            is_node_drained,
             copy.site != site,
             map_.shards.at(route.id).find_copy(copy.node_name)->is_leaving};
   }
