@@ -59,6 +59,8 @@ In a profile of the primary's site, the bookkeeping of a `GET` for a resend take
   `test_large_reply_stays_within_the_memory_limit` failed. The reservation now comes first.
 - **A shed `EXEC` skips the dispatch.** The primary learned only there whether a block writes, so a script behind a shed block committed without its message.
   An independent model tester found it; `clients/shed_block_lets_script_lose_message` is its test. Each queued command now sets the flag.
+- **Both ends must agree on what has failed.** A gateway of release 0.4 still read the text, and dropped the message of a script that the new primary had applied.
+  The same tester found it; see `clients/previous_gateway_drops_message_behind_script_error`. The primary now guesses as such a gateway does.
 - **An `optional<Slot>` that is copied right after it is set stalls** on its two narrow stores. That was 60% of the samples in `GatewayClient::submit_request()`.
 - **A function call has no backpressure.** A reply of 500 MB would have been copied in one step. Large items on a local stream therefore still take the link's room until its next flush.
 
@@ -69,7 +71,7 @@ and `clients/redirected_read_block_refuses_publisher` show the two bugs with pro
 
 ## What remains
 
-- Code still reads an error's text in four places. `guess_failure()` does it for receipts and for a primary of release 0.4, so a script's own error that is recovered from the log can still refuse a message.
+- Code still reads an error's text in four places. `guess_failure()` does it for receipts and beside release 0.4, so a script's own error that is recovered from the log can still refuse a message.
   `WriteLimits` undoes a script that reports `OOM` or `MIGRATING` after a refused write, because only the text shows what the script tells its client.
   A token's block stores nothing after `NOSCRIPT` and four similar errors of its commands. A gateway compares the reply to its probe for an overdue pop with `:0`.
 - `GatewayClient` still has resends, credit and blocking in one class, and edits a resent timeout in the request's bytes.

@@ -320,6 +320,9 @@ void ForwardedClient::finish_request(std::size_t reply_begin) {
   if (const std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure())
       [[unlikely]] {
     record_failure(*failure);
+  } else if (!reports_failures_) [[unlikely]] {
+    // A gateway of release 0.4 drops the messages behind each error that looks like a failure.
+    if (const std::optional<Failure> guess = guess_failure(reply)) record_failure(*guess);
   }
   const SequenceNumber sequence = executing_sequence_++;
   if (!sequences_behind_failed_write_.empty()) [[unlikely]] {
