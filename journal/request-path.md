@@ -61,6 +61,8 @@ In a profile of the primary's site, the bookkeeping of a `GET` for a resend take
   An independent model tester found it; `clients/shed_block_lets_script_lose_message` is its test. Each queued command now sets the flag.
 - **Both ends must agree on what has failed.** A gateway of release 0.4 still read the text, and dropped the message of a script that the new primary had applied.
   The same tester found it; see `clients/previous_gateway_drops_message_behind_script_error`. The primary now guesses as such a gateway does.
+- **A slow block got two replies.** If its script had caught `OOM` before it exceeded the worker's limit, the worker refused it and also ran it again on another thread.
+  `store/caught_oom_commits_other_writes` failed. Only the last attempt now checks the limits.
 - **An `optional<Slot>` that is copied right after it is set stalls** on its two narrow stores. That was 60% of the samples in `GatewayClient::submit_request()`.
 - **A function call has no backpressure.** A reply of 500 MB would have been copied in one step. Large items on a local stream therefore still take the link's room until its next flush.
 

@@ -188,8 +188,9 @@ void ShardExecutor::execute_atomically(const shard::Operation& operation,
       undo_request();
       session_.write_failure(session_.make_publisher_failure());
     }
-    // Another worker may have reached the memory limit since `limits` was sampled.
-    if (limits.is_active() || transaction.has_refused_write()) [[unlikely]] {
+    // Another worker may have reached the memory limit since `limits` was sampled. A slow request
+    // is checked again on its other thread, and must have no reply before that.
+    if ((limits.is_active() || transaction.has_refused_write()) && !is_too_slow) [[unlikely]] {
       if (auto failure =
               limits.find_failure(request, transaction, reply.get_bytes_since(reply_begin))) {
         undo_request();
