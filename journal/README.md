@@ -214,6 +214,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
 - [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
 - [keyless-command-waits-during-move.md](keyless-command-waits-during-move.md): A command for the whole shard missed the slots that moved while it waited.
+- [replacement-discards-only-copy.md](replacement-discards-only-copy.md): The controller discarded the only copy of a write.
 - [request-path-errors.md](request-path-errors.md): Six bugs of the request path, among them a message from a refused transaction.
 - [safe-restart-discards-only-copy.md](safe-restart-discards-only-copy.md): `status` called the only holder of a write safe to restart.
 - [sanitizer-test-failures.md](sanitizer-test-failures.md): two tests failed by chance under ThreadSanitizer.
