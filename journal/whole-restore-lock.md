@@ -30,3 +30,17 @@ whose writes are spooled, but a restore into too small a cluster must fail. It a
 **Cost.** Clients get errors for the whole restore, and after an interruption until it is repeated or aborted. The lock takes seven requests
 for each slot. With `--replace` on a cluster that has keys, every shard is rebuilt twice, so that damage is found before the deletion.
 The cluster's own archive has a gap for the duration of the load. A cluster whose upgrade is not finalized refuses a whole restore.
+
+## An earlier run replaced a later one
+
+**Found by** an independent model tester. A run that stalled while it rebuilt the shards had recorded nothing in the cluster. After a second run had finished, it took the lock, deleted the clients' new writes, and exited with 0.
+
+**Fix.** A run takes a number when it connects, from an entry that outlasts the restore. It raises that entry's minimum to its number when it takes the lock, and fails if the minimum is higher.
+It checks again after the swap of the control entry, because that entry is empty both before and after another run.
+
+| Rejected without building it | Why |
+|---|---|
+| Store the latest run's ID at its start | A command that is then refused, for a mistyped time, would stop a good run. |
+| Read an ID at the start, and swap it with the lock | Of two runs that are both rebuilding, the faster would win, not the later. |
+
+**Test.** `backup/earlier_restore_replaces_later_one`. **Cost.** Three more commits for each restore, and one hidden entry that stays.

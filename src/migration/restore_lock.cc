@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "migration/operations.h"
+#include "migration/shared_state_restore.h"
 
 namespace keelkv::migration {
 
@@ -73,17 +74,46 @@ class RestoreLock::Target final : public transfer::ImportTarget {
   client::ClusterClient client_;
 };
 
+Error make_takeover_error() {
+  return make_error(ErrorCode::kAlreadyExists, "another restore has taken over the cluster")
+      .error();
+}
+
 Status RestoreLock::connect() {
   KEELKV_RETURN_IF_ERROR(client_.refresh_topology());
   options_.fallback_endpoints = client_.get_known_addresses();
+  KEELKV_RETURN_IF_ERROR(update_restore_order(client_, [this](RestoreOrder& order) {
+    run_number_ = ++order.last_run_number;
+    return Status();
+  }));
+  return {};
+}
+
+Status RestoreLock::exclude_earlier_runs() {
+  KEELKV_RETURN_IF_ERROR(update_restore_order(client_, [this](RestoreOrder& order) -> Status {
+    if (order.min_owner_number > run_number_) return std::unexpected(make_takeover_error());
+    order.min_owner_number = run_number_;
+    return {};
+  }));
+  return {};
+}
+
+bool RestoreLock::is_displaced() {
+  const Result<RestoreOrder> order =
+      update_restore_order(client_, [](RestoreOrder& /*order*/) { return Status(); });
+  return order && order->min_owner_number > run_number_;
+}
+
+Status RestoreLock::check_ownership() {
+  KEELKV_ASSIGN_OR_RETURN(const Control control, read_control(client_));
+  if (control.owner_id != owner_id_) return std::unexpected(make_takeover_error());
   return {};
 }
 
 Status RestoreLock::change_phase(client::ClusterClient& client, Phase phase) {
   KEELKV_ASSIGN_OR_RETURN(control_, update_control(client, [&](Control& control) -> Status {
                             if (control.owner_id != owner_id_)
-                              return make_error(ErrorCode::kAlreadyExists,
-                                                "another restore has taken over the cluster");
+                              return std::unexpected(make_takeover_error());
                             control.phase = phase;
                             return {};
                           }));
@@ -107,6 +137,7 @@ Status RestoreLock::lock_slots() {
 Status RestoreLock::take_ownership() {
   KEELKV_ASSIGN_OR_RETURN(
       control_, update_control(client_, [&](Control& control) -> Status {
+        KEELKV_RETURN_IF_ERROR(exclude_earlier_runs());
         if (control.phase == Phase::kNone)
           control = {.phase = Phase::kRestoreLocking, .migration_id = generate_id()};
         if (control.phase != Phase::kRestoreLocking && control.phase != Phase::kRestoreLoading)
@@ -115,13 +146,16 @@ Status RestoreLock::take_ownership() {
         ++control.epoch;
         return {};
       }));
-  return {};
+  if (control_.phase != Phase::kRestoreLoading) return {};
+  return delete_earlier_temporary_users(client_, run_number_);
 }
 
 Status RestoreLock::acquire(const std::function<Status()>& check_contents) {
   KEELKV_RETURN_IF_ERROR(take_ownership());
   if (control_.phase == Phase::kRestoreLoading) return {};
-  Status status = lock_slots();
+  // A later run may have begun and ended between the read of the control entry and its swap.
+  Status status = exclude_earlier_runs();
+  if (status) status = lock_slots();
   if (status) status = check_contents();
   if (status) return {};
   if (const Status unlocked = release(client_); !unlocked) {
@@ -165,6 +199,8 @@ Result<Phase> abort_restore(const client::ClusterOptions& options) {
   RestoreLock lock(options);
   client::ClusterClient& client = lock.get_client();
   KEELKV_RETURN_IF_ERROR(lock.connect());
+  // A run that is still rebuilding its shards has no control entry yet.
+  KEELKV_RETURN_IF_ERROR(lock.exclude_earlier_runs());
   KEELKV_ASSIGN_OR_RETURN(const Control control, read_control(client));
   if (!is_restore(control.phase))
     return make_error(ErrorCode::kNotFound, "no restore is in progress");

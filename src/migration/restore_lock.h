@@ -9,6 +9,8 @@
 
 namespace keelkv::migration {
 
+Error make_takeover_error();
+
 // Keeps clients from writing to a cluster, and from reading its incomplete slots. The state is in
 // the cluster, so it outlasts a failover and this process. Not thread-safe.
 class RestoreLock {
@@ -16,6 +18,7 @@ class RestoreLock {
   explicit RestoreLock(client::ClusterOptions options)
       : options_(std::move(options)), client_(options_) {}
 
+  // Also allocates this run's number.
   Status connect();
   // After connect(), they do not depend on the given nodes staying up.
   const client::ClusterOptions& get_options() const { return options_; }
@@ -23,8 +26,16 @@ class RestoreLock {
 
   Phase get_phase() const { return control_.phase; }
 
+  std::uint64_t get_run_number() const { return run_number_; }
+
+  // Keeps the runs that started earlier from taking ownership. Fails if a later one has done so.
+  Status exclude_earlier_runs();
   // Displaces the restore that is in progress, or begins one. No slot changes yet.
   Status take_ownership();
+  // Fails if another run has taken ownership since this one did.
+  Status check_ownership();
+  // Returns whether a run that started later is known to have excluded this one.
+  bool is_displaced();
   // Locks every slot, and fences any earlier restore. Unless that one has deleted the cluster's
   // contents already, it then calls `check_contents`, whose failure unlocks the slots again.
   Status acquire(const std::function<Status()>& check_contents);
@@ -48,6 +59,7 @@ class RestoreLock {
   client::ClusterOptions options_;
   client::ClusterClient client_;
   const std::uint64_t owner_id_ = generate_id();
+  std::uint64_t run_number_ = 0;
   Control control_;
   std::optional<SlotWriter> writer_;
   std::mutex deletions_mutex_;

@@ -3,7 +3,9 @@
 #include <absl/strings/str_split.h>
 
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "base/random.h"
+#include "resp/numbers.h"
 #include "server/acl/user_table.h"
 #include "server/runtime_settings.h"
 
@@ -13,17 +15,42 @@ namespace {
 using Table = backup::UsersAndSettings::Table;
 
 constexpr std::size_t kPasswordLength = 64;
+// Their file descriptors stay below the usual limit of 1,024.
+constexpr std::size_t kMaxConnectionCount = 128;
+constexpr std::string_view kTemporaryUserPrefix = "keelkv-restore-";
 
 Result<resp::Reply> execute_command(client::ClusterClient& client, client::Command command) {
   KEELKV_ASSIGN_OR_RETURN(auto replies, client.execute_idempotent({{0, std::move(command)}}));
   return std::move(replies.front());
 }
 
-Status set_user(client::ClusterClient& client, std::string_view name, const std::string& rules) {
+client::Command make_set_user_command(std::string_view name, const std::string& rules) {
   client::Command command{"ACL", "SETUSER", std::string(name), "reset"};
   for (const auto rule : absl::StrSplit(rules, ' ', absl::SkipEmpty())) command.emplace_back(rule);
-  KEELKV_RETURN_IF_ERROR(execute_command(client, std::move(command)));
+  return command;
+}
+
+Status set_user(client::ClusterClient& client, std::string_view name, const std::string& rules) {
+  KEELKV_RETURN_IF_ERROR(execute_command(client, make_set_user_command(name, rules)));
   return {};
+}
+
+Status connect_client(client::ClusterClient& client) {
+  return client.retry_while_unavailable([&] { return client.refresh_topology(); });
+}
+
+// While a data node is down, each change of a user blocks its connection until that node's lease
+// has ended.
+Status execute_concurrently(const client::ClusterOptions& options,
+                            const std::vector<client::Command>& commands) {
+  const std::size_t count = std::min(commands.size(), kMaxConnectionCount);
+  return run_in_parallel(count, count, [&](std::size_t first_index) -> Status {
+    client::ClusterClient client(options);
+    KEELKV_RETURN_IF_ERROR(connect_client(client));
+    for (std::size_t index = first_index; index < commands.size(); index += count)
+      KEELKV_RETURN_IF_ERROR(execute_command(client, commands[index]));
+    return {};
+  });
 }
 
 bool is_open_without_password(std::string_view rules) { return rules.starts_with("on nopass"); }
@@ -36,18 +63,14 @@ std::string hide_password_hashes(const std::string& rules) {
   return fmt::to_string(fmt::join(parts, " "));
 }
 
-}  // namespace
-
-SharedStateRestore::SharedStateRestore(client::ClusterOptions options,
-                                       backup::UsersAndSettings archived)
-    : options_(std::move(options)), archived_(std::move(archived)), client_(options_) {
-  archived_.users.erase(std::string(kTemporaryUserName));
+// Returns the number of the run whose temporary user is `name`, if there is one.
+std::optional<std::uint64_t> parse_run_number(std::string_view name) {
+  if (!name.starts_with(kTemporaryUserPrefix)) return std::nullopt;
+  return resp::parse_int64(name.substr(kTemporaryUserPrefix.size()));
 }
 
-Result<Table> SharedStateRestore::read_users() {
-  KEELKV_RETURN_IF_ERROR(
-      client_.retry_while_unavailable([&] { return client_.refresh_topology(); }));
-  KEELKV_ASSIGN_OR_RETURN(const resp::Reply reply, execute_command(client_, {"ACL", "LIST"}));
+Result<Table> read_users(client::ClusterClient& client) {
+  KEELKV_ASSIGN_OR_RETURN(const resp::Reply reply, execute_command(client, {"ACL", "LIST"}));
   Table users;
   for (const resp::Reply& line : reply.elements) {
     const std::vector<std::string> parts = absl::StrSplit(line.text, absl::MaxSplits(' ', 2));
@@ -58,8 +81,36 @@ Result<Table> SharedStateRestore::read_users() {
   return users;
 }
 
+Status delete_user(client::ClusterClient& client, const std::string& name) {
+  KEELKV_RETURN_IF_ERROR(execute_command(client, {"ACL", "DELUSER", name}));
+  return {};
+}
+
+}  // namespace
+
+Status delete_earlier_temporary_users(client::ClusterClient& client, std::uint64_t run_number) {
+  const Status status = [&]() -> Status {
+    KEELKV_ASSIGN_OR_RETURN(const Table users, read_users(client));
+    for (const auto& [name, rules] : users) {
+      if (parse_run_number(name).value_or(run_number) < run_number)
+        KEELKV_RETURN_IF_ERROR(delete_user(client, name));
+    }
+    return {};
+  }();
+  if (status || !status.error().message.contains("NOPERM")) return status;
+  log_warning("an earlier restore that is still alive could change users and settings: {}",
+              status.error().message);
+  return {};
+}
+
+SharedStateRestore::SharedStateRestore(RestoreLock& lock, backup::UsersAndSettings archived)
+    : lock_(lock), archived_(std::move(archived)) {
+  std::erase_if(archived_.users,
+                [](const auto& user) { return parse_run_number(user.first).has_value(); });
+}
+
 Status SharedStateRestore::check_users() {
-  KEELKV_ASSIGN_OR_RETURN(const Table users, read_users());
+  KEELKV_ASSIGN_OR_RETURN(const Table users, read_users(lock_.get_client()));
   for (const auto& [name, rules] : users) {
     const auto archived = archived_.users.find(name);
     if (archived == archived_.users.end() || !is_open_without_password(archived->second) ||
@@ -73,7 +124,7 @@ Status SharedStateRestore::check_users() {
   return {};
 }
 
-Status SharedStateRestore::apply_settings() {
+client::Command SharedStateRestore::make_settings_command() const {
   client::Command command{"CONFIG", "SET"};
   for (const std::string_view name : server::list_parameter_names()) {
     const auto entry = archived_.settings.find(name);
@@ -82,15 +133,16 @@ Status SharedStateRestore::apply_settings() {
     command.emplace_back(is_archived ? entry->second : server::kDefaultParameterValue);
     if (is_archived) fmt::print("Setting {} to {:?}.\n", name, entry->second);
   }
-  KEELKV_RETURN_IF_ERROR(execute_command(client_, std::move(command)));
-  return {};
+  return command;
 }
 
-Status SharedStateRestore::apply_and_finish(
-    const std::function<Status(client::ClusterClient&)>& finish) {
-  KEELKV_ASSIGN_OR_RETURN(const Table users, read_users());
-  const std::string& own_name = options_.credentials.user;
+Status SharedStateRestore::apply_changes(client::ClusterClient& client,
+                                         const client::ClusterOptions& options) {
+  KEELKV_ASSIGN_OR_RETURN(Table users, read_users(client));
+  users.erase(options.credentials.user);
+  const std::string& own_name = lock_.get_options().credentials.user;
   std::optional<std::string> own_rules;
+  std::vector<client::Command> commands;
   if (!archived_.users.contains(server::kDefaultUserName)) {
     fmt::print("Keeping user \"default\": the archived one was that of the configuration file.\n");
   }
@@ -100,42 +152,45 @@ Status SharedStateRestore::apply_and_finish(
       fmt::print("{} user {:?}: {}\n", users.contains(name) ? "Replacing" : "Creating", name,
                  hide_password_hashes(*rules));
       if (name == own_name) own_rules = rules;
-      if (name != own_name) KEELKV_RETURN_IF_ERROR(set_user(client_, name, *rules));
+      if (name != own_name) commands.push_back(make_set_user_command(name, *rules));
     } else if (name == server::kDefaultUserName) {
       continue;
     } else if (name == own_name) {
       fmt::print("Keeping user {:?}, which the archive lacks: it runs this restore.\n", name);
     } else {
       fmt::print("Deleting user {:?}.\n", name);
-      KEELKV_RETURN_IF_ERROR(execute_command(client_, {"ACL", "DELUSER", name}));
+      commands.push_back({"ACL", "DELUSER", name});
     }
   }
-  KEELKV_RETURN_IF_ERROR(apply_settings());
-  return own_rules ? change_own_user(*own_rules, finish) : finish(client_);
+  commands.push_back(make_settings_command());
+  KEELKV_RETURN_IF_ERROR(execute_concurrently(options, commands));
+  // The tool's user changes last, so that an interrupted restore can be repeated with it, but while
+  // the slots are locked, because applications may share it.
+  return own_rules ? set_user(client, own_name, *own_rules) : Status();
 }
 
-// The user gets its rules while the slots are locked, because applications may share it.
-Status SharedStateRestore::change_own_user(
-    const std::string& rules, const std::function<Status(client::ClusterClient&)>& finish) {
-  client::ClusterOptions options = options_;
-  options.credentials.user = kTemporaryUserName;
+Status SharedStateRestore::apply_and_release() {
+  client::ClusterOptions options = lock_.get_options();
+  const std::string name = fmt::format("{}{}", kTemporaryUserPrefix, lock_.get_run_number());
+  options.credentials.user = name;
   options.credentials.password = generate_random_hex(kPasswordLength);
-  KEELKV_RETURN_IF_ERROR(
-      set_user(client_, kTemporaryUserName,
-               fmt::format("on >{} ~* +cluster|slots +migration +acl|setuser +acl|deluser",
-                           options.credentials.password)));
-  client::ClusterClient client(std::move(options));
-  KEELKV_RETURN_IF_ERROR(client.retry_while_unavailable([&] { return client.refresh_topology(); }));
-  KEELKV_RETURN_IF_ERROR(set_user(client, options_.credentials.user, rules));
-  KEELKV_RETURN_IF_ERROR(finish(client));
+  KEELKV_RETURN_IF_ERROR(set_user(lock_.get_client(), name,
+                                  fmt::format("on >{} ~* +cluster|slots +migration +config|set "
+                                              "+acl|list +acl|setuser +acl|deluser",
+                                              options.credentials.password)));
+  client::ClusterClient client(options);
+  // A run that takes over after this check finds the temporary user, and deletes it.
+  const Status ownership = lock_.check_ownership();
+  Status status = connect_client(client);
+  if (!ownership) status = ownership;
+  if (status) status = apply_changes(client, options);
+  if (status) status = lock_.release(client);
   // The deletion closes its own connection, so a repetition fails to authenticate.
-  const Result<resp::Reply> reply =
-      execute_command(client, {"ACL", "DELUSER", std::string(kTemporaryUserName)});
-  if (!reply && !reply.error().message.contains("WRONGPASS")) {
-    log_warning("delete the user {:?}, whose password is lost: {}", kTemporaryUserName,
-                reply.error().message);
+  const Status deletion = delete_user(client, name);
+  if (!deletion && !deletion.error().message.contains("WRONGPASS")) {
+    log_warning("delete the user {:?}, whose password is lost: {}", name, deletion.error().message);
   }
-  return {};
+  return status;
 }
 
 }  // namespace keelkv::migration

@@ -2,31 +2,30 @@
 #pragma once
 
 #include "backup/shared_state_history.h"
-#include "client/cluster_client.h"
+#include "migration/restore_lock.h"
 
 namespace keelkv::migration {
 
-// The tool finishes as this user if it changes its own.
-inline constexpr std::string_view kTemporaryUserName = "keelkv-restore";
+// A run makes its changes as a temporary user, so deleting that user fences it. This does so for
+// the runs before `run_number`, and only warns if `client` lacks the permission.
+Status delete_earlier_temporary_users(client::ClusterClient& client, std::uint64_t run_number);
 
 class SharedStateRestore {
  public:
-  SharedStateRestore(client::ClusterOptions options, backup::UsersAndSettings archived);
+  SharedStateRestore(RestoreLock& lock, backup::UsersAndSettings archived);
 
   // Changes nothing. Fails if the tool cannot list the users, or a user would lose its password.
   Status check_users();
-  // Prints each change of a user, and calls `finish` with a client that may still run MIGRATION.
-  Status apply_and_finish(const std::function<Status(client::ClusterClient&)>& finish);
+  // Prints each change of a user, and then releases the lock.
+  Status apply_and_release();
 
  private:
-  Result<backup::UsersAndSettings::Table> read_users();
-  Status apply_settings();
-  Status change_own_user(const std::string& rules,
-                         const std::function<Status(client::ClusterClient&)>& finish);
+  client::Command make_settings_command() const;
+  // `client` and `options` are those of the temporary user.
+  Status apply_changes(client::ClusterClient& client, const client::ClusterOptions& options);
 
-  const client::ClusterOptions options_;
+  RestoreLock& lock_;
   backup::UsersAndSettings archived_;
-  client::ClusterClient client_;
 };
 
 }  // namespace keelkv::migration

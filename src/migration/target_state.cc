@@ -17,6 +17,7 @@ namespace {
 constexpr Slot kControlSlot = 0;
 // The control entry of this slot holds the ID of the last migration that was aborted.
 constexpr Slot kAbortedIdSlot = 1;
+constexpr Slot kRestoreOrderSlot = 2;
 constexpr Duration kFirstWaitReportDelay = 1s;
 constexpr Duration kWaitReportInterval = 10s;
 
@@ -29,8 +30,28 @@ Result<std::string> swap_control(client::ClusterClient& target, std::string expe
   return std::move(replies.front().text);
 }
 
-Result<Control> decode_control(std::string_view bytes) {
-  return bytes.empty() ? Control() : decode<Control>(bytes);
+template <typename State>
+Result<State> decode_state(std::string_view bytes) {
+  return bytes.empty() ? State() : decode<State>(bytes);
+}
+
+std::string encode_state(const Control& control) {
+  return control.phase == Phase::kNone ? "" : encode(control);
+}
+
+std::string encode_state(const RestoreOrder& order) { return encode(order); }
+
+template <typename State>
+Result<State> update_state(client::ClusterClient& target, Slot slot,
+                           const std::function<Status(State&)>& change) {
+  KEELKV_ASSIGN_OR_RETURN(std::string stored, swap_control(target, "", "", slot));
+  while (true) {
+    KEELKV_ASSIGN_OR_RETURN(State state, decode_state<State>(stored));
+    KEELKV_RETURN_IF_ERROR(change(state));
+    const std::string next = encode_state(state);
+    KEELKV_ASSIGN_OR_RETURN(stored, swap_control(target, stored, next, slot));
+    if (stored == next) return state;
+  }
 }
 
 std::vector<client::Request> make_slot_requests(std::string_view subcommand,
@@ -81,19 +102,17 @@ client::Request make_slot_request(std::string_view subcommand, Slot slot,
 
 Result<Control> read_control(client::ClusterClient& target) {
   KEELKV_ASSIGN_OR_RETURN(const std::string stored, swap_control(target, "", ""));
-  return decode_control(stored);
+  return decode_state<Control>(stored);
 }
 
 Result<Control> update_control(client::ClusterClient& target,
                                const std::function<Status(Control&)>& change) {
-  KEELKV_ASSIGN_OR_RETURN(std::string stored, swap_control(target, "", ""));
-  while (true) {
-    KEELKV_ASSIGN_OR_RETURN(Control control, decode_control(stored));
-    KEELKV_RETURN_IF_ERROR(change(control));
-    const std::string next = control.phase == Phase::kNone ? "" : encode(control);
-    KEELKV_ASSIGN_OR_RETURN(stored, swap_control(target, stored, next));
-    if (stored == next) return control;
-  }
+  return update_state(target, kControlSlot, change);
+}
+
+Result<RestoreOrder> update_restore_order(client::ClusterClient& target,
+                                          const std::function<Status(RestoreOrder&)>& change) {
+  return update_state(target, kRestoreOrderSlot, change);
 }
 
 Result<bool> is_cutover_running(client::ClusterClient& target, const Control& control) {

@@ -46,6 +46,13 @@ struct Control {
   UnixMilliseconds cutover_deadline = 0;
 };
 
+// Orders the runs of whole restores by their start. Unlike Control, it outlasts them.
+struct RestoreOrder {
+  std::uint64_t last_run_number = 0;
+  // No run with a lower number may take ownership.
+  std::uint64_t min_owner_number = 0;
+};
+
 // Describes where the data of a slot came from. The origin in the first slot of a source shard is
 // also the shard's checkpoint: all of its slots have reached `offset`. The target reads the first
 // two members, and refuses reads of an incomplete slot.
@@ -89,6 +96,9 @@ Result<Control> read_control(client::ClusterClient& target);
 // with a state that already includes its own change.
 Result<Control> update_control(client::ClusterClient& target,
                                const std::function<Status(Control&)>& change);
+// Works like update_control().
+Result<RestoreOrder> update_restore_order(client::ClusterClient& target,
+                                          const std::function<Status(RestoreOrder&)>& change);
 // Returns whether a cutover holds `control`, and its deadline has not passed.
 Result<bool> is_cutover_running(client::ClusterClient& target, const Control& control);
 Result<UnixMilliseconds> read_target_time(client::ClusterClient& target);

@@ -30,13 +30,12 @@ class WholeRestore {
     if (!keeps_users) KEELKV_RETURN_IF_ERROR(prepare_shared_state(plan));
     if (has_keys) KEELKV_RETURN_IF_ERROR(check_archive(/*only_plans=*/false));
     Result<backup::RestoreSummary> summary = load_contents();
-    const auto release = std::bind_front(&RestoreLock::release, &lock_);
     Status status = summary ? Status() : std::unexpected(summary.error());
     if (status)
-      status = shared_state_ ? shared_state_->apply_and_finish(release) : release(client_);
+      status = shared_state_ ? shared_state_->apply_and_release() : lock_.release(client_);
     if (status) return summary;
-    if (is_fenced(status.error()))
-      return make_error(ErrorCode::kAlreadyExists, "another restore has taken over the cluster");
+    if (is_fenced(status.error()) || (is_locked_ && lock_.is_displaced()))
+      return std::unexpected(make_takeover_error());
     if (is_locked_) {
       status.error().message +=
           "\nThe cluster refuses writes until the restore ends. Repeat the command, or run "
@@ -95,7 +94,7 @@ class WholeRestore {
                         backup::format_timestamp(*archived->certain_until),
                         backup::format_timestamp(summary.time));
     }
-    return shared_state_.emplace(lock_.get_options(), archived->state).check_users();
+    return shared_state_.emplace(lock_, archived->state).check_users();
   }
 
   // This follows the rebuild of the first shard, so that a refused time changes nothing.
