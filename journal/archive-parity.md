@@ -27,3 +27,9 @@ Damage that no parity repairs makes the backup request a snapshot through its tr
 `test_log_object_without_a_copy_is_reported_until_it_is_put_back` covers bytes without a copy. `backup/previous_release_continues_archive` alternates with release 0.4.
 
 **Cost.** The log's uploads double in bytes. Each `--once` run starts a new group, so a run with one object stores a full copy.
+
+## A restarted backup did not verify while two clocks disagreed
+
+Seeds 151, 242 and 266 of `BackupModelTest` reported undetected damage, also on release 0.4. One log node was down and the clocks of the other two differed, so every round failed before it
+identified the cluster, and a process that has not done so neither verifies nor writes the catalog. The system log of two sites now identifies it, without any clock. One site is not enough, because that process could
+take the archive from a working one. **Test:** `RestartedArchiverVerifiesWithoutAClockMajority`. **Cost:** one more query in such a failed round.

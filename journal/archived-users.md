@@ -24,3 +24,27 @@ open cluster if the tool were killed. So the tool finishes as a temporary user, 
 
 **Limits.** A `default` user that only `password_file` defines is not in the system log. If the system log was trimmed before the first
 round, earlier times have no users, and the tool warns as for an archive of release 0.4. A backup of release 0.4 drops the history from a catalog that it rewrites.
+
+## A replaced restore still changed users
+
+**Found by** an independent model tester. The slots fence only `MIGRATION` requests. A stalled run resumed after a second one had finished, and created 40 deleted users with their old passwords.
+
+**Fix.** Every run makes its changes as a temporary user with its run number, and a takeover deletes those of lower numbers. The run checks its ownership after it has created the user, so either that check fails or the takeover finds the user.
+A check before each change was rejected, because one change could still follow the takeover. A single name for all runs was rejected, because a late run would reset its successor's password.
+
+**Test.** `backup/earlier_restore_overwrites_users`. **Cost.** Two more changes of users in each restore. A takeover by a user without `ACL LIST` and `ACL DELUSER` cannot fence, and warns.
+
+## A change after a suspension had an early time
+
+A controller that was suspended with its clocks stamped `ACL DELUSER` 2 s early, and a restore to a time before the deletion lacked the user. The follower distrusted only marked entries, and dropped those without a change.
+
+**Fix.** As [for a shard](timestamps-before-a-failover.md), a marked entry makes the preceding second uncertain, also if an earlier round has archived it. Each recent change keeps the end of its round's window as a bound;
+without it, a failover would make every time since the last change uncertain, even after days. Entries that were trimmed unread count as marked.
+
+**Tests.** `backup/suspended_controller_restores_later_user` and `SharedStateTest`. **Cost.** If a failover directly follows a change in the system log, the times up to the end of that change's round are refused.
+
+## With a data node down, each user took 11 s
+
+Each change of a user waits for the lease of the missing node, and the tool sent one at a time while the cluster was locked: 46 s for four users. It now sends them on up to 128 connections.
+One edit for all users would wait only once, but needs a new command and a controller request of up to 16 MiB. **Test:** `backup/restore_waits_for_each_user`.
+**Cost:** the temporary user and the tool's own user still take one wait each.

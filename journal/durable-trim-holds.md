@@ -30,4 +30,27 @@ The same assumption in the status made `cluster snapshot` wait forever after a r
 **Tests.** `backup/stopped_backup_leaves_gap`, `disk_space/archive_hold_fills_disk` and `ArchiveHoldsTest`.
 
 **Cost.** One request per second to each peer, two small syncs per 10 s on each log node of a busy cluster, and nothing in the path of a write. An operator must retire an archive that is no longer used.
-The system log is not held. The log of a removed shard is held, but does not delay the removal of a log node.
+The system log is not held.
+
+## Three ways in which held entries were still lost
+
+**Found by** an independent model tester. Each left a permanent gap, which a restore refused.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The last holder was down for one round of the backup | The backup asked only the voting members that answered, skipped the entries, and so advanced the hold. | Unless all three sites have answered without the entry, the shard's round fails for 5 minutes. The catalog stores the start of that wait, and whether the archive has had a hold, so restarts and `--once` obey it. |
+| The last holder restarted while its removal waited | An unreachable node had no unarchived entries for the controller. | A status names the logs that begin after an archived LSN. If both other members do, an unreachable one moves only after `replace_node_after`. |
+| Two log nodes with the log of a removed shard were removed | Only the logs in the map were checked. | A node leaves the map only if two other sites have each held log of a removed shard. |
+
+| Rejected without building it | Why |
+|---|---|
+| Keep the last status of an unreachable node | A new controller has none, and one machine often runs the controller and the holder. |
+| Delay every removal of an unreachable node while a hold exists | It would delay the ordinary replacement of a dead node under a running backup. |
+| Wait for the absent member in every archive | An archive of `--once` runs has no hold and expects gaps, so it would fail whenever a site is down. |
+| Continue after the gap, and fill it later | It avoids the delay, but needs a second archived LSN in the hold and the merging of spans. |
+
+**A wrong first test** of the second case passed without the fix. The node had left the map before it restarted, so nothing deleted its log, and the backup found it in the configuration file. The test now checks the wait too.
+
+**Tests.** `backup/backup_skips_entries_of_restarting_holder`, `backup/restart_of_last_holder_moves_it`, `backup/node_removal_deletes_log_of_removed_shard` and the unit tests `ArchiveHold`.
+
+**Cost.** If the absent member never returns, the latest restorable time stays behind for 5 more minutes. The hold keeps the later entries meanwhile.

@@ -28,3 +28,15 @@ that write: 5 s by default. Most times in an archive of release 0.2 or 0.3 need 
 
 **Not covered.** If the log never gets another entry, as when the region is lost at that moment, nothing distinguishes the write from a right one. The error is then within one round.
 Nor does a successor of release 0.4 mark its entry. An object of format version 1 has no window.
+
+## An early entry overruled a right one
+
+Seeds 52 and 178 of `BackupModelTest` restored a later write without a refusal, also on release 0.4. The cluster's creation time was wrong, so nothing bounded the first object's window from below. An entry that was an hour early then
+contradicted a right one, and `CutFinder` concluded that the right one had been ahead. Any wide window, as after a stopped backup, allows the same.
+
+**Fix.** Both readings are possible, so the entry stays in the cut but no longer counts as certain. Nor does any later one, until the timestamps reach the discarded ones again.
+A better bound for the creation time was rejected: it would cover only the first object, and the system log may have a single entry.
+
+**Tests.** `EarlyEntryIsDistrustedWithoutCreationTime` and `CutFinderTest.EntryThatContradictsAnEarlierOneMayBeBehind`.
+
+**Cost.** After an unmarked timestamp that was ahead but within its window, the times up to that timestamp are refused.

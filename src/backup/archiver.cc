@@ -195,7 +195,8 @@ Status Archiver::archive_cluster() {
 
 // The log nodes can be replaced while the rounds fail. The round reports its own error instead.
 void Archiver::follow_log_nodes(bool reloads_configuration) {
-  if (!is_cluster_identified_) return;
+  // The first round must correct the times in a catalog of format version 1 before it is written.
+  if (!is_cluster_identified_ && catalog_.writer_id == 0) return;
   std::set<io::PeerAddress> nodes = list_log_nodes();
   if (reloads_configuration && options_.reload_log_nodes) nodes.merge(options_.reload_log_nodes());
   const Result<LogExtents> extents = query_system_log(log_nodes_, nodes, catalog_.cluster_id);
@@ -204,6 +205,9 @@ void Archiver::follow_log_nodes(bool reloads_configuration) {
     return;
   const std::lock_guard lock(hold_mutex_);
   holding_nodes_ = list_log_nodes();
+  // Verification can then run, although the clocks disagree. A process that reaches only one site
+  // must not take the archive from a working one.
+  if (extents->find_acknowledged_bound()) is_cluster_identified_ = true;
 }
 
 bool Archiver::has_background_work() const {
@@ -304,6 +308,7 @@ Status Archiver::begin_archive(UnixMilliseconds now) {
 Status Archiver::write_catalog() {
   catalog_.writer_id = id_;
   if (catalog_.archive_id == 0) catalog_.archive_id = generate_random_integer() | 1;
+  catalog_.has_had_hold |= requests_archive_hold(catalog_);
   expected_writer_ids_.insert(catalog_.writer_id);
   is_archive_writable_ = false;
   KEELKV_RETURN_IF_ERROR(archive_.write_catalog(catalog_));
@@ -326,13 +331,17 @@ std::set<io::PeerAddress> Archiver::list_log_nodes() const {
   return map_.is_initialized() ? list_mapped_log_nodes(map_) : options_.log_nodes;
 }
 
+// A backup of release 0.4 could take over, and would never advance the archive's hold.
+bool Archiver::requests_archive_hold(const Catalog& catalog) const {
+  return !options_.hold_location.empty() && map_.cluster.id == catalog.cluster_id &&
+         map_.get_version() >= ClusterVersion::k4;
+}
+
 std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog) const {
   if (!is_archive_writable_) return std::nullopt;
   log::HoldTrimming hold{
       .reader_id = id_, .archive_id = catalog.archive_id, .cluster_id = catalog.cluster_id};
-  // A backup of release 0.4 could take over, and would never advance the archive's hold.
-  if (map_.cluster.id == catalog.cluster_id && map_.get_version() >= ClusterVersion::k4)
-    hold.archive_location = options_.hold_location;
+  if (requests_archive_hold(catalog)) hold.archive_location = options_.hold_location;
   for (const auto& [id, shard] : catalog.shards) {
     if (const Lsn lsn = find_required_snapshot_lsn(shard); lsn != 0)
       hold.required_snapshot_lsns[id] = lsn;
@@ -417,7 +426,8 @@ Status Archiver::archive_shards(const ClusterExtents& cluster) {
   KEELKV_RETURN_IF_ERROR(
       run_in_parallel(results.size(), kConcurrentShardCount, [&](std::size_t index) {
         auto& [id, status] = results[index];
-        status = shard_archivers_.at(id).run_round(cluster, deadline, catalog_.shards.at(id));
+        status = shard_archivers_.at(id).run_round(cluster, deadline, catalog_.has_had_hold,
+                                                   catalog_.shards.at(id));
         return Status();
       }));
   for (const auto& [id, status] : results) {

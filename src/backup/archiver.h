@@ -79,6 +79,7 @@ class Archiver {
   std::optional<log::HoldTrimming> update_trim_hold();
   void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
+  bool requests_archive_hold(const Catalog& catalog) const;
   std::optional<log::HoldTrimming> make_trim_hold(const Catalog& catalog) const;
   Status follow_system_log(const LogExtents& extents, FollowedMap& followed) const;
   Status follow_cluster_map(ClusterExtents& cluster);

@@ -73,6 +73,8 @@ struct ShardArchive {
   std::vector<SlotRange> loading_slots;
   // It was loading a slot at these times. The last period has no end while there are such slots.
   std::vector<TimeRange> load_periods;
+  // Since this time, only a member that is absent or does not vote can have the next entries.
+  std::optional<UnixMilliseconds> holder_wait_start = {};
 
   bool exists_at(UnixMilliseconds time) const {
     return time > creation_time && (!removal_time || time < *removal_time);
@@ -96,6 +98,7 @@ struct Catalog {
   std::uint64_t copy_number = 0;
   // It is random, and identifies the log::ArchiveHold. Releases before 0.5 write 0.
   std::uint64_t archive_id = 0;
+  bool has_had_hold = false;  // A backup has requested the log::ArchiveHold.
 };
 
 // A state from which a replay can start, and how far intact entries continue it.

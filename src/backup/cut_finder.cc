@@ -21,7 +21,7 @@ void CutFinder::add_entry(Lsn last_lsn, UnixMilliseconds timestamp, TimeRange wi
   if (group.lsn_before_late_entry) return;
   if (timestamp >= time_) {
     group.lsn_before_late_entry = previous_lsn;
-  } else {
+  } else if (bucket >= min_certain_bucket_) {
     group.early_lsn = last_lsn;
     group.early_timestamp = timestamp;
   }
@@ -41,6 +41,9 @@ bool CutFinder::discard_later_groups(std::int64_t bucket, UnixMilliseconds earli
   // If the later groups were ahead, they were really written from previous_bucket to `bucket`. A
   // shifted clock divides that time into at most one more bucket.
   if (groups_.end() - first_later > bucket - previous_bucket + 2) return false;
+  // Adjacent buckets can be within kClockToleranceMs of each other.
+  if (first_later != groups_.end())
+    min_certain_bucket_ = std::max(min_certain_bucket_, groups_.back().bucket - 1);
   groups_.erase(first_later, groups_.end());
   return true;
 }

@@ -10,6 +10,8 @@ namespace keelkv::backup {
 
 // Clocks that differ by less than this are all considered right.
 inline constexpr UnixMilliseconds kClockToleranceMs = 250;
+// A suspended primary can stamp entries with its old time for this long, until its next samples.
+inline constexpr UnixMilliseconds kMaxSampleDelayMs = 1000;
 
 // A timestamp is ignored if it lies outside the window in which the archiver saw the entry appear,
 // or if it contradicts the order of the log. An entry with such a timestamp belongs to the prefix
@@ -57,6 +59,9 @@ class CutFinder {
   // This is the LSN that precedes the first disputed entry that is certainly too late.
   std::optional<Lsn> lsn_before_late_disputed_entry_;
   std::vector<Group> groups_;  // Their buckets never decrease.
+  // The discarded groups may have been right, and the entries after them behind. So a timestamp
+  // below this bucket does not show that its entry precedes the time.
+  std::int64_t min_certain_bucket_ = 0;
 };
 
 }  // namespace keelkv::backup

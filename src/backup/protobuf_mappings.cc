@@ -17,16 +17,17 @@ KEELKV_MAP_STRUCT(backup::LostEntries, ArchiveCatalog::LostEntries, first_lsn, l
 KEELKV_MAP_STRUCT(backup::ShardDamage, ArchiveCatalog::Damage, entries, snapshot_lsns);
 KEELKV_MAP_STRUCT(backup::TimeRange, ArchiveCatalog::TimeRange, earliest, latest);
 KEELKV_MAP_STRUCT(backup::ShardArchive, ArchiveCatalog::Shard, spans, snapshots, initial_slots,
-                  creation_time, removal_time, pruned_lsn, damage, loading_slots, load_periods);
+                  creation_time, removal_time, pruned_lsn, damage, loading_slots, load_periods,
+                  holder_wait_start);
 KEELKV_MAP_PAIR(ShardId, backup::ShardArchive, ArchiveCatalog::ShardEntry, id, shard);
 KEELKV_MAP_STRUCT(backup::SharedStateEdit, ArchiveCatalog::SharedStateEdit, is_user, name, value);
 KEELKV_MAP_STRUCT(backup::SharedStateChange, ArchiveCatalog::SharedStateChange, earliest, latest,
-                  edits);
+                  edits, latest_if_suspended);
 KEELKV_MAP_STRUCT(backup::SharedStateHistory, ArchiveCatalog::SharedStateHistory, lsn, known_since,
                   changes);
 KEELKV_MAP_STRUCT(backup::Catalog, ArchiveCatalog, cluster_id, writer_id, creation_time,
                   expired_before, complete_until, version1_end_time, shards, shared_state,
-                  copy_number, archive_id);
+                  copy_number, archive_id, has_had_hold);
 KEELKV_MAP_STRUCT(log::SnapshotSection, ArchivedSnapshotIndex::Section, tag, size_bytes, checksum);
 KEELKV_MAP_STRUCT(log::SnapshotIndex, ArchivedSnapshotIndex::Index, description, sections);
 KEELKV_MAP_STRUCT(backup::SectionLocation, ArchivedSnapshotIndex::SectionLocation, object_index,

@@ -111,8 +111,6 @@ class SuspensionFinder {
   std::optional<UnixMilliseconds> get_first_write_time() const { return first_write_time_; }
 
  private:
-  static constexpr UnixMilliseconds kMaxSampleDelayMs = 1000;
-
   const UnixMilliseconds time_;
   std::deque<UnixMilliseconds> write_times_;
   std::optional<UnixMilliseconds> first_write_time_;

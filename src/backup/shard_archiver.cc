@@ -13,12 +13,35 @@ namespace keelkv::backup {
 namespace {
 
 constexpr std::size_t kTargetObjectBytes = 16 * kMiB;
+// It covers a reboot. A gap is permanent, whereas the hold keeps the later entries during the wait.
+constexpr Duration kHolderTimeout = 5min;
 
 // Returns whether a replay of intact objects reaches `lsn`.
 bool can_replay_to(const ShardArchive& state, Lsn lsn) {
   return std::ranges::any_of(list_replay_bases(state), [lsn](const ReplayBase& base) {
     return base.get_lsn() <= lsn && lsn <= base.last_lsn;
   });
+}
+
+// The voting members in `extents` have trimmed the next entry. Fails for up to kHolderTimeout while
+// the remaining member may have it.
+Status check_no_absent_holder(const LogExtents& extents, UnixMilliseconds now,
+                              ShardArchive& state) {
+  const LogSpan& span = state.spans.back();
+  const bool is_new_archive = span.complete_until == 0 && state.creation_time == 0;
+  if (is_new_archive || extents.is_absent_from_every_site(span.end.lsn + 1)) return {};
+  // The timeout does not run while the shard's archive could not advance anyway.
+  if (!extents.find_acknowledged_bound()) {
+    state.holder_wait_start.reset();
+    return make_error(ErrorCode::kUnavailable, "fewer than two sites answer");
+  }
+  state.holder_wait_start = std::min(state.holder_wait_start.value_or(now), now);
+  const Duration remaining_time = kHolderTimeout - 1ms * (now - *state.holder_wait_start);
+  if (remaining_time <= 0s) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "only a log member that is down or does not vote can have lsn {}; unless it "
+                    "returns within {:.0f} s, the archive continues after a gap",
+                    span.end.lsn + 1, to_seconds(remaining_time));
 }
 
 }  // namespace
@@ -29,7 +52,7 @@ void ShardArchiver::collect_background_results() {
 }
 
 Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime deadline,
-                                ShardArchive& state) {
+                                bool has_hold, ShardArchive& state) {
   const std::optional<SnapshotCopy> copy = std::exchange(copied_snapshot_, std::nullopt);
   if (!last_readable_time_) last_readable_time_ = cluster.start_time;
   is_log_readable_ = false;
@@ -57,7 +80,12 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
   }
   is_log_readable_ = extents.find_acknowledged_bound().has_value();
   if (is_log_readable_) last_readable_time_ = cluster.start_time;
-  if (extents.is_trimmed(archived_lsn + 1)) skip_trimmed_entries(extents, state);
+  if (extents.is_trimmed(archived_lsn + 1)) {
+    if (has_hold)
+      KEELKV_RETURN_IF_ERROR(check_no_absent_holder(extents, cluster.start_time, state));
+    skip_trimmed_entries(extents, state);
+  }
+  state.holder_wait_start.reset();
   LogSpan& span = state.spans.back();
   KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, state));
   KEELKV_RETURN_IF_ERROR(

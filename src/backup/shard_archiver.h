@@ -25,7 +25,10 @@ class ShardArchiver {
   void collect_background_results();
 
   // Archives the committed entries until `deadline`, and starts a snapshot copy if one is due.
-  Status run_round(const ClusterExtents& cluster, MonotonicTime deadline, ShardArchive& state);
+  // With `has_hold`, it fails for a limited time instead of skipping entries that a member may
+  // have.
+  Status run_round(const ClusterExtents& cluster, MonotonicTime deadline, bool has_hold,
+                   ShardArchive& state);
 
   // Starts to delete what is below `pruned_lsn`, which must come from a durable catalog.
   Status prune_objects(Lsn pruned_lsn);

@@ -1,5 +1,7 @@
 #include "backup/shared_state_follower.h"
 
+#include <ranges>
+
 #include "backup/cut_finder.h"
 #include "log/protocol/entry_time.h"
 #include "server/shared_state.h"
@@ -41,6 +43,23 @@ std::vector<SharedStateEdit> convert_changes(const std::vector<control::SharedEn
   return edits;
 }
 
+// The primary has resumed at `time` or later, and may have stamped its last changes too early.
+void apply_suspension(UnixMilliseconds time, SharedStateHistory& history) {
+  for (SharedStateChange& change : history.changes | std::views::reverse) {
+    const auto bound = std::exchange(change.latest_if_suspended, std::nullopt);
+    if (!bound) break;
+    change.latest = std::max(change.latest, std::min(time, *bound));
+  }
+}
+
+// The primary has taken its next clock samples since the changes before `time`.
+void confirm_times_before(UnixMilliseconds time, SharedStateHistory& history) {
+  for (SharedStateChange& change : history.changes | std::views::reverse) {
+    if (!change.latest_if_suspended) break;
+    if (change.earliest <= time) change.latest_if_suspended.reset();
+  }
+}
+
 }  // namespace
 
 void SharedStateFollower::add_snapshot(const control::ClusterMap& map, Lsn lsn) {
@@ -49,8 +68,9 @@ void SharedStateFollower::add_snapshot(const control::ClusterMap& map, Lsn lsn) 
 }
 
 Status SharedStateFollower::add_entry(const log::EntryView& entry) {
-  Entry added{.lsn = entry.get_last_lsn()};
-  if (!log::is_time_disputed(entry)) added.timestamp = entry.header.timestamp;
+  Entry added{.lsn = entry.get_last_lsn(),
+              .timestamp = log::get_entry_time(entry.header),
+              .is_time_disputed = log::is_time_disputed(entry)};
   for (ByteReader reader(entry.get_payload()); !reader.is_at_end();) {
     const std::string_view record = reader.read_string();
     if (record.empty()) continue;
@@ -62,8 +82,13 @@ Status SharedStateFollower::add_entry(const log::EntryView& entry) {
         added.changes.push_back(*shared);
     }
   }
-  // The first entry bounds the time of a snapshot.
-  if (entries_.empty() || !added.changes.empty()) entries_.push_back(std::move(added));
+  // The first entry bounds the time of a snapshot. Of consecutive entries without changes, only the
+  // first disputed one and the last undisputed one before it say anything about a suspension.
+  if (!entries_.empty() && added.changes.empty() && entries_.back().changes.empty()) {
+    if (entries_.back().is_time_disputed) return {};
+    if (entries_.size() > 1 && !added.is_time_disputed) entries_.pop_back();
+  }
+  entries_.push_back(std::move(added));
   return {};
 }
 
@@ -77,12 +102,14 @@ void SharedStateFollower::update_history(const control::ClusterMap& map, Lsn lsn
   const auto find_times = [&](const Entry& entry) {
     const TimeRange plausible{window.earliest - kClockToleranceMs,
                               window.latest + kClockToleranceMs};
-    const bool is_right = entry.timestamp && plausible.contains(*entry.timestamp);
-    return is_right ? TimeRange{*entry.timestamp, *entry.timestamp} : window;
+    const bool is_right = !entry.is_time_disputed && plausible.contains(entry.timestamp);
+    return is_right ? TimeRange{entry.timestamp, entry.timestamp} : window;
   };
   if (snapshot && snapshot->lsn > history.lsn) {
     const UnixMilliseconds end_time =
         entries.empty() ? round_time : std::min(round_time, find_times(entries.front()).latest);
+    // The skipped entries may have reported a suspension.
+    apply_suspension(window.latest, history);
     // Even without edits, the skipped entries may have made a change and undone it.
     history.changes.push_back({window.earliest, end_time - 1,
                                compute_edits(get_latest_shared_state(history), snapshot->state)});
@@ -90,10 +117,17 @@ void SharedStateFollower::update_history(const control::ClusterMap& map, Lsn lsn
   }
   UsersAndSettings::Table settings = get_latest_shared_state(history).settings;
   for (const Entry& entry : entries) {
-    if (entry.lsn <= history.lsn || entry.changes.empty()) continue;
+    if (entry.lsn <= history.lsn) continue;
+    if (entry.is_time_disputed) {
+      apply_suspension(entry.timestamp, history);
+    } else {
+      confirm_times_before(entry.timestamp - kMaxSampleDelayMs, history);
+    }
+    if (entry.changes.empty()) continue;
     const TimeRange times = find_times(entry);
     history.changes.push_back(
-        {times.earliest, times.latest, convert_changes(entry.changes, settings)});
+        {times.earliest, times.latest, convert_changes(entry.changes, settings),
+         entry.is_time_disputed ? std::nullopt : std::optional(window.latest)});
   }
   // A forced recovery can replace entries that the history has.
   if (auto edits = compute_edits(get_latest_shared_state(history), extract_state(map));

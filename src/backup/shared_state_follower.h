@@ -25,7 +25,8 @@ class SharedStateFollower {
 
   struct Entry {
     Lsn lsn = 0;
-    std::optional<UnixMilliseconds> timestamp;  // It is empty if the primary has disputed it.
+    UnixMilliseconds timestamp = 0;
+    bool is_time_disputed = false;
     std::vector<control::SharedEntry> changes;
   };
 

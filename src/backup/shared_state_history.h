@@ -30,6 +30,9 @@ struct SharedStateChange {
   UnixMilliseconds earliest = 0;
   UnixMilliseconds latest = 0;
   std::vector<SharedStateEdit> edits;
+  // While a later entry can still report that the controller was suspended, this is the end of the
+  // window in which the change was archived.
+  std::optional<UnixMilliseconds> latest_if_suspended = {};
 };
 
 struct SharedStateHistory {

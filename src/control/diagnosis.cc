@@ -130,13 +130,24 @@ class Diagnosis {
           fmt::format("start its backup, or run `keelkv backup retire --id {:016x}`",
                       hold.archive_id));
     }
+    constexpr const char* kRemedy =
+        "start or repair the archive's backup, or run `keelkv backup retire`";
+    for (const auto& [name, node] : state_.map.nodes) {
+      if (!node.is_leaving) continue;
+      if (const auto id = find_needed_removed_log(state_.map, view_, name)) {
+        add_problem(fmt::format("the removal of {} waits, because it has unarchived entries of the "
+                                "removed shard {}",
+                                name, *id),
+                    kRemedy);
+      }
+    }
     for (const auto& [id, log] : state_.map.logs) {
       for (const std::string& node : log.nodes) {
         if (!state_.map.nodes.at(node).is_leaving || !is_last_holder(view_, log, node)) continue;
         add_shard_problem(
             id,
             fmt::format("the removal of {} waits, because only it has unarchived entries", node),
-            "start or repair the archive's backup, or run `keelkv backup retire`");
+            kRemedy);
       }
     }
   }

@@ -36,9 +36,12 @@ class RepairPlanner {
   const std::string& get_site(const std::string& node) const { return map_.nodes.at(node).site; }
 
   bool must_evacuate(const std::string& node) const {
+    return map_.nodes.at(node).is_leaving || has_failed(node);
+  }
+
+  bool has_failed(const std::string& node) const {
     const NodeRecord& record = map_.nodes.at(node);
     const NodeView& view = input_.view.get_node(node);
-    if (record.is_leaving) return true;
     if (view.is_reachable || is_drained(map_, node)) return false;
     const MonotonicTime silent_since =
         std::max({view.change_time, input_.leadership_start_time, get_site_return_time(record)});
@@ -168,7 +171,8 @@ class RepairPlanner {
     follow_membership(log, *primary->status);
     if (!log.incoming_node.empty()) return;
     for (const std::string& member : log.nodes) {
-      if (!must_evacuate(member) || is_last_holder(input_.view, log, member)) continue;
+      if (!must_evacuate(member)) continue;
+      if (!has_failed(member) && is_last_holder(input_.view, log, member)) continue;
       if (const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id)) {
         get_placement().move_log_member(log.id, *node);
         return editor_.set_rebalancing(true);
@@ -206,6 +210,7 @@ class RepairPlanner {
       if (node.is_leaving && is_empty(name)) names.push_back(name);
     }
     for (std::string& name : names) {
+      if (!has_failed(name) && find_needed_removed_log(map_, input_.view, name)) continue;
       if (map_.nodes.at(name).role == config::NodeRole::kData) keep_data_node_set(editor_);
       mark_drained(editor_, name, false);
       editor_.apply_change(EraseNode{std::move(name)});

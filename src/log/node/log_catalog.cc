@@ -105,7 +105,16 @@ bool LogCatalog::is_held_by_archive(ShardId shard, Lsn lsn) const {
 
 void LogCatalog::describe_holds(LogNodeStatus& status) const {
   const MonotonicTime now = MonotonicClock::now();
-  status.archive_holds = archive_holds_.list_holds(now, /*includes_lsns=*/false);
+  status.archive_holds = archive_holds_.list_holds(now, /*includes_lsns=*/true);
+  for (ArchiveHold& hold : status.archive_holds) {
+    std::map<ShardId, Lsn> archived_lsns = std::exchange(hold.archived_lsns, {});
+    for (const ShardId shard : service_.list_logs()) {
+      if (!hold.is_retired && shard != kSystemShardId &&
+          archived_lsns[shard] < storage_.find_log(shard)->get_start().lsn) {
+        hold.archived_lsns[shard] = archived_lsns[shard];
+      }
+    }
+  }
   status.required_snapshot_lsns = trim_holds_.list_required_snapshots(now);
   if (storage_.get_statistics().is_space_low()) return;
   const bool has_room = has_room_for_archive_holds();

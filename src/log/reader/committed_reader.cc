@@ -29,6 +29,17 @@ bool LogExtents::is_trimmed(Lsn lsn) const {
   });
 }
 
+bool LogExtents::is_absent_from_every_site(Lsn lsn) const {
+  std::set<std::string_view> sites;
+  for (const std::vector<MemberExtent>* group : {&members, &nonvoting_members}) {
+    for (const MemberExtent& member : *group) {
+      if (member.extent.trim_lsn < lsn && lsn <= member.extent.last_lsn) return false;
+      sites.insert(member.node.site);
+    }
+  }
+  return sites.size() >= kMemberCount;
+}
+
 Lsn LogExtents::get_commit_lsn() const {
   Lsn lsn = 0;
   for (const MemberExtent& member : members) lsn = std::max(lsn, member.extent.commit_lsn);

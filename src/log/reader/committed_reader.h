@@ -31,6 +31,8 @@ struct LogExtents {
 
   // Returns true if every member has trimmed `lsn`.
   bool is_trimmed(Lsn lsn) const;
+  // Returns true if every site has answered, and no member, voting or not, has `lsn`.
+  bool is_absent_from_every_site(Lsn lsn) const;
 
   Lsn get_commit_lsn() const;
   Position get_snapshot_position() const;

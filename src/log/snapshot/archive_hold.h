@@ -25,7 +25,7 @@ struct ArchiveHold {
   // The record stays, so that a node that has missed the retirement cannot undo it.
   bool is_retired = false;
   std::string location;  // It only helps an operator to recognize the archive.
-  // See HoldTrimming. A status omits them.
+  // See HoldTrimming. A status has only those that the node has trimmed beyond.
   std::map<ShardId, Lsn> archived_lsns;
   // This is the time since the sender has last heard from the backup, or first of the hold.
   std::uint64_t idle_ms = 0;

@@ -24,6 +24,19 @@ TEST(CutFinderTest, EntryThatIsAheadHidesNoLaterOne) {
   EXPECT_EQ(find_cut({10, kHourMs, kHourMs + 300, 700, 900}, 800).lsn, 4U);
 }
 
+TEST(CutFinderTest, EntryThatContradictsAnEarlierOneMayBeBehind) {
+  const std::vector<UnixMilliseconds> offsets{10, kHourMs, 700, kHourMs + 40, kHourMs + 80};
+  const CutFinder::Cut cut = find_cut(offsets, kHourMs + 20);
+  EXPECT_EQ(cut.lsn, 3U);
+  EXPECT_EQ(cut.certain_lsn, 1U);
+  EXPECT_EQ(find_cut(offsets, cut.certain_until - kStartTime).lsn, 1U);
+  EXPECT_EQ(find_cut(offsets, kHourMs + 60).certain_lsn, 4U);
+}
+
+TEST(CutFinderTest, ContradictionWithinTheToleranceLeavesNoDoubt) {
+  EXPECT_EQ(find_cut({10, 510, 490, 900}, 800).certain_lsn, 3U);
+}
+
 TEST(CutFinderTest, EntryOutsideTheWindowIsIncludedAndCanBeExcluded) {
   const std::vector<UnixMilliseconds> offsets{10, 11 * kHourMs};
   const CutFinder::Cut cut = find_cut(offsets, 5000);

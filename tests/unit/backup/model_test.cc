@@ -344,6 +344,18 @@ TEST_F(BackupModelTest, ReportedTimesStayRestorableWithoutClusterIds) {
   run_seeds(/*reports_cluster_id=*/false);
 }
 
+// The cluster's creation time is unknown, and an entry of the first object is an hour early.
+TEST_F(BackupModelTest, EarlyEntryIsDistrustedWithoutCreationTime) {
+  const Status status = Scenario(52).run_scenario();
+  EXPECT_TRUE(status) << status.error().message;
+}
+
+// The archiver restarts while one node is down and the clocks of the other two differ.
+TEST_F(BackupModelTest, RestartedArchiverVerifiesWithoutAClockMajority) {
+  const Status status = Scenario(151).run_scenario();
+  EXPECT_TRUE(status) << status.error().message;
+}
+
 TEST(ArchiverTest, RemovedShardIsHeldWhileItsUploadsFail) {
   ModelRandom random(1);
   ModelCluster cluster(random, /*has_wrong_timestamps=*/false);

@@ -16,6 +16,13 @@ class SharedStateTest : public testing::Test {
     ASSERT_TRUE(follower_.add_entry(*log::parse_entry(entry)));
   }
 
+  // A negative `timestamp` is disputed.
+  void add_empty_entry(UnixMilliseconds timestamp) {
+    const std::string entry =
+        log::encode_entry(1, ++lsn_, timestamp, std::array{std::string_view()});
+    ASSERT_TRUE(follower_.add_entry(*log::parse_entry(entry)));
+  }
+
   void end_round(TimeRange window) {
     follower_.update_history(map_, lsn_, window, window.latest, history_);
   }
@@ -65,6 +72,25 @@ TEST_F(SharedStateTest, WrongTimestampAndTrimmedEntriesMakeTheirWindowUncertain)
   EXPECT_EQ(describe_user(6500), "off");
   EXPECT_EQ(describe_user(7500), "uncertain after 7000");
   EXPECT_EQ(describe_user(8000), "off");
+}
+
+TEST_F(SharedStateTest, DisputedEntryMakesThePrecedingSecondUncertainWithinItsWindow) {
+  set_rules("on", 1000);
+  set_rules("off", 4000);
+  add_empty_entry(4100);
+  end_round({0, 7000});
+  add_empty_entry(-9000);
+  end_round({7000, 10'000});
+  EXPECT_EQ(describe_user(3000), "on");
+  EXPECT_EQ(describe_user(6000), "uncertain after 4000");
+  EXPECT_EQ(describe_user(7001), "off");
+}
+
+TEST_F(SharedStateTest, LaterEntryOfTheSamePrimaryConfirmsATimestamp) {
+  set_rules("on", 1000);
+  for (const UnixMilliseconds timestamp : {1100, 3000, -6000, 6100}) add_empty_entry(timestamp);
+  end_round({0, 7000});
+  EXPECT_EQ(describe_user(2000), "on");
 }
 
 TEST_F(SharedStateTest, HistoryThatBeginsWithASnapshotLacksEarlierTimes) {

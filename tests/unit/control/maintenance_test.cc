@@ -93,6 +93,36 @@ TEST(ReturningSite, FirstNodeWaitsForTheOthers) {
   EXPECT_EQ(cluster.count_log_members("log-b1"), 8);
 }
 
+TEST(ArchiveHold, UnreachableLastHolderMovesOnlyOnceItHasFailed) {
+  ModelCluster cluster(2, 2);
+  const std::vector<std::string> members = cluster.map.logs.at(0).nodes;
+  const auto has_member = [&](const std::string& node) {
+    return std::ranges::count(cluster.map.logs.at(0).nodes, node) > 0;
+  };
+  for (const std::string& node : {members[0], members[1]})
+    cluster.view.nodes[node].archive_holds = {{.archive_id = 1, .archived_lsns = {{0, 5}}}};
+  cluster.set_reachable(members[2], false);
+  ASSERT_TRUE(cluster.submit_request(RemoveNode{members[2]}));
+  cluster.run_for(cluster.settings.replace_node_after - 1s);
+  EXPECT_TRUE(has_member(members[2]));
+  cluster.run_for(10s);
+  EXPECT_FALSE(has_member(members[2]));
+}
+
+TEST(ArchiveHold, RemovalsLeaveTwoSitesWithTheLogOfARemovedShard) {
+  ModelCluster cluster(2, 2);
+  for (const char* node : {"log-a1", "log-b1", "log-c1"}) {
+    cluster.view.nodes[node].held_logs = {7};
+    ASSERT_TRUE(cluster.submit_request(RemoveNode{node}));
+  }
+  const std::size_t node_count = cluster.map.nodes.size();
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.map.nodes.size(), node_count - 1);
+  for (auto& [name, node] : cluster.view.nodes) node.held_logs.clear();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.map.nodes.size(), node_count - 3);
+}
+
 TEST(SitePorts, ReshardingClosesThemOnlyOnRequest) {
   ModelCluster cluster(2, 1);
   EXPECT_THAT(cluster.submit_request(SetShardCount{129}).error().message,
