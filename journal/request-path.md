@@ -71,6 +71,12 @@ In a profile of the primary's site, the bookkeeping of a `GET` for a resend take
 `tests/unit/server/client_connection_test.cc` runs each case on a direct address, over a link and on a local stream. `clients/script_error_text_refuses_pipelined_publish`
 and `clients/redirected_read_block_refuses_publisher` show the two bugs with processes. Every simulator test with clients now runs the real connection and scheduler.
 
+## Review
+
+An independent model reviewer followed a write through the code with the two pages, and found each step in one class after correcting two names. A connection is not yet free of a shard:
+its base `Session` holds one port and one executor, the watches are in that executor, and `dispatch_request()` tests for its one `GatewayClient` instead of calling through `ShardChannel`.
+*Fence* still has three meanings (a gateway's record, a tool's token and a migration's), and *stream* at least four. Two types in `src` are called `Request`.
+
 ## What remains
 
 - Code still reads an error's text in four places. `guess_failure()` does it for receipts and beside release 0.4, so a script's own error that is recovered from the log can still refuse a message.

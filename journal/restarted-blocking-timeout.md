@@ -38,3 +38,11 @@ It is therefore the user flag `nolatepops`. `clients/overdue_blocking_pop_takes_
 
 RESP has no acknowledgement of a reply, so nothing can help a pop that has executed: `clients/late_blocking_pop_loses_element` is an expected failure. The tester lost 24 elements in 15 faults with `BLPOP key 0.3`, before any of these fixes.
 `BLMOVE` and `XREADGROUP` without `NOACK` keep the element on the server.
+
+## Review
+
+An independent model reviewer agrees that an executed pop cannot be helped, and that the probe cannot be the default for all clients. The entry overlooks a narrower default, which was not built:
+GLIDE names itself, and has already failed a call that is overdue by 0.5 s. A probe for only those pops would cause no error that the application sees. It would be one more adaptation to a library, and would not help ioredis.
+
+The 250 ms count from each arrival. Several shorter waits, or immediate refusals with the client's backoff between them, can still add up to more than GLIDE allows.
+And a consumer with a long timeout now sees an error in a planned restart, which its client used to hide.

@@ -34,8 +34,12 @@ A trial build replaced `CLUSTERDOWN` with `UNAVAILABLE` for every connection who
 | `tests/clients/test_keyless_handover.py`, a planned handover | Passes | Fails; redis-py reloads its topology after `CLUSTERDOWN`, and not after an unknown error |
 
 So it cures one of three kinds of resend, and makes a default client worse off in an ordinary handover. It was not adopted.
-The user flag `requiretoken` instead refuses every write that could be applied twice, and `requirewatch` every writing transaction that has lost its watch. Neither can be the default, because a plain write or `MULTI` is the same bytes.
+The user flag `requiretoken` instead refuses every write to keys that could be applied twice, and `requirewatch` every writing transaction that has lost its watch. Neither can be the default, because a plain write or `MULTI` is the same bytes.
 `test_security.py` tests both.
+
+**Review.** An independent model reviewer agrees with the rejection: the trial removes one kind of resend, and an ordinary handover then fails. A variant for pipelines alone would not help,
+because a shard cannot tell that its one command is part of a pipeline. The single runs suffice, since each result follows from the client's source.
+`requiretoken` does not cover writes without keys, so a resent `FLUSHALL` can still delete a later write.
 
 ## What works
 

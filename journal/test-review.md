@@ -267,3 +267,33 @@ Two models that wrote none of them read them. Edits that are not listed are as s
 | `Archive.wait_until_archived` accepts the time of a migration's load | Weaker | It does so for every caller. |
 | `disk_space/log_outruns_first_snapshot` requests its snapshot | Another workload | It fails without the fix. The previous script passed 5 of 5 runs with the fix. |
 | `store_compress_everything` scans fewer unchanged keys on a replica | No verdict | Replicas [could not catch up](urgent-input-starves-timers.md) under ASan. Unchanged keys are now compressed later. |
+
+## The edits after release 0.4.0
+
+An independent model reviewer who wrote none of them read every changed or removed line in `tests`, `spec`, `scripts`, `.ci`, `.clang-tidy` and the `Makefile` since 94a390d5, and ran nothing. The verdicts are model-labelled.
+Moved files, renamed types and scripts that only lost their mark as an expected failure are not listed.
+
+| Edit | Verdict | Reason, or what would make it as strict |
+|---|---|---|
+| The recorder and the slot checker accept `UNBLOCKED` as a refusal | **Weaker** | They accept it for any request. Only a blocking pop may get it. |
+| `test_isolated_replica_gives_no_answer_about_a_passed_deadline` expects two refused reads in the default read mode | **Weaker** | The old assertions remain for `lease`, and for a suspension. The other three faults should still send all `EXPIRED_READS`. The refusal of a key without a deadline is the intended cost of a security fix. |
+| The tests of a damaged archive object damage it between two backups | **Weaker** | Only the model test still damages a log object under a running backup, and nothing checks the metric `failing` for it. Deleting the parity first would allow both. |
+| The backup model's records always have a digest prefix | **Weaker** | Archives of releases 0.2 and 0.3 have none, and the code for them remains. Only the stored archives cover it. Some seeds should omit the prefix. |
+| `previous_release_password_change_makes_scan_skip_keys` runs with 0.4.0 | The same assertions, **too lenient** | Its trigger is gone, and it still accepts `invalid cursor`, which the manual no longer allows there. |
+| Two `ShardClockTest` cases use 45 and 60 ms instead of 900 and 1,100 ms; two restore scripts step both clocks | As strict for the new limit | One step no longer makes the time unknown, which new unit tests cover. No restore is tested after such a step. |
+| Other archive tests delete the parity or the catalog's copy, or count the parity separately | As strict | The model test also damages the catalog, and `busy_backup_never_verifies_snapshots` needs both of its conditions. |
+| Four cases of tokens in a whole restore are replaced | Stricter | The new test has eight cases, and one right result for each. |
+| Three restore tests hold `ABSTTL`; one expects `FENCED`, and one aborts the killed restore. `late_token_deletion_repeats_payment` repairs a hash tag. | As strict | Each still delays the request that it tests. |
+| `test_only_the_peer_port_recovers_the_system_log`, the simulator's `KEELKV AUTH`, `removed_nodes_keep_deleted_user`, `finalization_forgets_old_backup` | Stricter | The first two had required or excused the bug. |
+| `forwarded_publisher_is_applied_without_message` exceeds `max_memory` instead of returning `OOM` from a script | As strict | The old trigger was itself a bug. |
+| The upgrade tests and scripts start from 0.4.0 | As strict or stricter | The rolling upgrade has site clients, and excuses no write. `test_rules_name_new_commands_only_after_finalization` no longer asserts that a new command exists, but always checks three flags. |
+| `unfinalized_cluster_restores_later_write` is deleted | **Weaker** | The writer of a padded size is gone, but `has_padded_size()` still reads it from older archives, and has no test. A unit test with such an entry would do. |
+| Six more scripts, five unit or simulator tests and parts of four others are deleted | Tests of deleted code | They wrote cluster version 1 or 2, or ran beside 0.2 or 0.3. The backup model still covers log nodes without a cluster ID. |
+| Five scripts with disks or tokens of 0.3.0 use stored bytes | As strict | The cases of a rolling upgrade from 0.3.0 are gone with that upgrade. |
+| Several tests pass `--without-backup` or `--close-site-addresses` | As strict | Other tests check both refusals. |
+| The simulator runs the real connection and scheduler, and starts at version 3 or 4 | Stricter, with other interleavings | No seed or limit changed. The resharding simulation bypasses the scheduler, and still runs every request on the worker. |
+| The regression scripts use the harness's parser and clocks | As strict | A truncated reply now counts as none. |
+| CI overlaps its stages; clang-tidy 22 has four more checks disabled | As strict | Each stage's status counts, and no timeout changed. Version 19 had no such `bugprone` checks. |
+
+No promise in `docs/developers/guarantees.md` was narrowed. Two changes bear on it. Two clocks that have never agreed are refused above 50 ms instead of 1 s, in return for more exact lifetimes.
+And a waiting pop can get `UNBLOCKED` in a rolling upgrade, which "fails no write".

@@ -29,6 +29,9 @@ that write: 5 s by default. Most times in an archive of release 0.2 or 0.3 need 
 **Not covered.** If the log never gets another entry, as when the region is lost at that moment, nothing distinguishes the write from a right one. The error is then within one round.
 Nor does a successor of release 0.4 mark its entry. An object of format version 1 has no window.
 
+**Review.** An independent model reviewer agrees with the fix: each candidacy has a new `Replicator`, so a returning primary marks its entry too, and a reconfiguration does not.
+The first uncovered case is a trade-off, not an impossibility. The restore could treat the end of an archived log like a takeover. That would refuse up to one round of times after the last write of each idle shard, unless the second digest is built too.
+
 ## An early entry overruled a right one
 
 Seeds 52 and 178 of `BackupModelTest` restored a later write without a refusal, also on release 0.4. The cluster's creation time was wrong, so nothing bounded the first object's window from below. An entry that was an hour early then

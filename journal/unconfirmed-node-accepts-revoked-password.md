@@ -38,3 +38,10 @@ Counting the majority only while a node reaches the log of one of its shards was
 **Fix.** `MapPositionQuery` has the cluster ID. Several such nodes could still confirm each other, so a node asks no data node once the log nodes of two sites report another ID. That was not enough: a resumed node asks before those reports arrive, so it now also ends its lease when they do. It keeps its replicas, because two old disks look the same.
 
 **Test.** `security/node_of_earlier_cluster_keeps_users`. Its first version sent `AUTH`, and passed without the fix: such a node's round takes longer than `AUTH` waits, but renews the lease.
+
+## Review
+
+An independent model reviewer agrees with the choice of the peer port. The gap for a `default` user without a password has a fix that the entry omits: always require `--config` for a forced recovery on an unconfirmed node.
+That would leave only `status` and `INFO`, but would break the documented command of every cluster without a password, and would protect nothing without peer TLS.
+
+Nodes of an earlier cluster could wait for the log nodes' status before they ask each other. That only narrows the gap: if no log node answers, they cannot be told from nodes in an outage of the system log, which must keep serving.

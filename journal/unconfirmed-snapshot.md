@@ -59,6 +59,10 @@ The second copy takes as much memory as the shard, and gives way to clients. If 
 That snapshot is unchecked, because the alternative is to refuse writes. Harm needs a second bug, which makes a copy diverge; none is known.
 A status that is more than 2 s late misses the vote of the replicas. [version-floor.md](version-floor.md) removed the logs without digest prefixes, in which a lone replica was unchecked too.
 
+**Review.** An independent model reviewer agrees that an unchecked snapshot is better than refused writes, but not that the check needs the whole shard's memory. A partition is a set of slots, `filter_effects()` selects their effects,
+and `get_ordered_digest()` takes a set of slots. Only a script renames or copies across slots, and a pass can detect that and give up. So a replay in several passes would work as a fallback where the whole one does not fit,
+at the cost of reading the log once for each pass. It was not built, and would not help a shard whose data is mostly in one slot.
+
 ## Tests
 
 `test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed`, `test_stalled_log_gets_no_snapshot_of_a_diverged_replica` and `test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy`.
