@@ -12,3 +12,9 @@ kept 100 for good, and carried over 950 instead of 500. A repeated old match cou
 **Tests.** `example/example_resumed_match_publishes_old_rating` and `test_repeated_old_match_publishes_the_time_of_the_current_rating`. Both fail without the fix.
 
 **Cost.** One small hash for each ranked player, and one hash field in the leaderboard's slot. A publication takes three requests less.
+
+## A read from before a whole restore
+
+A whole restore sets the counter of reads back. A backend that was delayed across it published an undone rating with a number above the counter, and later ratings were dropped until the counter had passed it.
+The script now refuses a number above the counter, and the backend reads again. **Test:** `example/example_delayed_backend_freezes_rating_after_restore`. **Cost:** one `GET` in the script.
+If the counter has already passed the number again, the undone rating can stand until the player's next match.

@@ -43,3 +43,8 @@ A better bound for the creation time was rejected: it would cover only the first
 **Tests.** `EarlyEntryIsDistrustedWithoutCreationTime` and `CutFinderTest.EntryThatContradictsAnEarlierOneMayBeBehind`.
 
 **Cost.** After an unmarked timestamp that was ahead but within its window, the times up to that timestamp are refused.
+
+## Open: a planned handover
+
+An idle primary's handover still refuses the times since its last write, within that write's round. A successor cannot omit the mark, because a primary that has just resumed may hand over before it logs another entry.
+An empty entry before the handover would confirm the older writes, but makes every idle handover and stop wait for a commit, up to the lease duration if the log is stalled. It was not built.

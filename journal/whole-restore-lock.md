@@ -44,3 +44,15 @@ It checks again after the swap of the control entry, because that entry is empty
 | Read an ID at the start, and swap it with the lock | Of two runs that are both rebuilding, the faster would win, not the later. |
 
 **Test.** `backup/earlier_restore_replaces_later_one`. **Cost.** Three more commits for each restore, and one hidden entry that stays.
+
+## A later limit failed the load after the deletion
+
+If `maxmemory`, `proto-max-bulk-len` or `client-query-buffer-limit` had been lowered since the time, `--replace` emptied the cluster and then failed at each repetition, because the settings came last.
+The tool now first gives each the highest of its current, default and archived values. The archived value alone can be below the archived data, and the default alone below a value that the operator has raised for the restore.
+**Test:** `backup/later_setting_fails_restore_after_deletion`. **Cost:** seven more requests, and an aborted restore leaves the limits raised. With `--keep-users`, the tool changes no setting.
+A user that lacks a right, such as `@scripting`, is still noticed only after the deletion.
+
+## Open: the status does not show the lock
+
+`cluster status --check` succeeds while an interrupted restore refuses clients (`backup/locked_cluster_looks_healthy`). Two designs were examined, and neither was built. A copy knows only that it has slot entries,
+which a healthy live migration also has for days, so it would have to decode the control entry and report its phase. The command-line tool could read that entry, but would then need `MIGRATION` and a serving slot 0 for every status.

@@ -26,13 +26,14 @@ BUCKET_COUNT = 64
 LEADERBOARD_KEY = "leaderboard"
 # The hash tag puts these keys in the slot of the leaderboard.
 ENDED_SEASONS_KEY = f"{{{LEADERBOARD_KEY}}}ended_seasons"
+# This numbers the reads of ratings. It is not in a player's slot, which a restore can set back.
+READ_COUNT_KEY = f"{{{LEADERBOARD_KEY}}}read_count"
 LEADERBOARD_KEYS = [
     LEADERBOARD_KEY,
     ENDED_SEASONS_KEY,
     *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved", "reads")),
+    READ_COUNT_KEY,
 ]
-# This numbers the reads of ratings. It is not in a player's slot, which a restore can set back.
-READ_COUNT_KEY = f"{{{LEADERBOARD_KEY}}}read_count"
 # One script halves this many ratings.
 PAGE_ROW_COUNT = 500
 # A score is rating * TIME_RANGE + (TIME_RANGE - 1 - time): of two equal ratings, the earlier ranks
@@ -93,7 +94,7 @@ redis.call('INCR', KEYS[2])
 
 # The following scripts take LEADERBOARD_KEYS first.
 LEADERBOARD_PROLOGUE = f"""
-local live, ended_seasons, ending_season, frozen, halved, reads = unpack(KEYS)
+local live, ended_seasons, ending_season, frozen, halved, reads, read_count = unpack(KEYS)
 local function get_rating(score) return math.floor((score or 0) / {TIME_RANGE}) end
 local function make_score(rating, score)
   return string.format('%d', rating * {TIME_RANGE} + score % {TIME_RANGE})
@@ -101,11 +102,13 @@ end
 """
 
 # ARGV: player, score, count of the seasons that the rating has been carried over, read number.
-# Returns 0 if another season has ended since. A delayed backend's earlier read changes nothing.
+# Returns 0 if another season has ended since, or a whole restore has undone the read number.
+# A delayed backend's earlier read changes nothing.
 # While a season ends, the next leaderboard gets the change too.
 PUBLISH_RATING_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
 local player, score = ARGV[1], ARGV[2]
 if redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
+if tonumber(redis.call('GET', read_count) or 0) < tonumber(ARGV[4]) then return 0 end
 if tonumber(redis.call('HGET', reads, player) or 0) > tonumber(ARGV[4]) then return 1 end
 redis.call('HSET', reads, player, ARGV[4])
 local old_score = redis.call('ZSCORE', live, player)

@@ -165,11 +165,12 @@ Status RestoreLock::acquire(const std::function<Status()>& check_contents) {
   return status;
 }
 
-Status RestoreLock::delete_contents() {
+Status RestoreLock::delete_contents(const std::function<Status()>& prepare_load) {
   writer_.emplace(client_, control_, std::stop_token());
   KEELKV_RETURN_IF_ERROR(writer_->acquire(list_all_slots()));
   KEELKV_RETURN_IF_ERROR(change_phase(client_, Phase::kRestoreLoading));
   KEELKV_RETURN_IF_ERROR(reset_slots());
+  if (prepare_load) KEELKV_RETURN_IF_ERROR(prepare_load());
   const std::array<client::Command, 2> flushes{{{"FUNCTION", "FLUSH"}, {"SCRIPT", "FLUSH"}}};
   KEELKV_RETURN_IF_ERROR(open_target()->write_to_all_shards(flushes));
   // This fences a delayed flush.

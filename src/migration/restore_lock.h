@@ -39,8 +39,9 @@ class RestoreLock {
   // Locks every slot, and fences any earlier restore. Unless that one has deleted the cluster's
   // contents already, it then calls `check_contents`, whose failure unlocks the slots again.
   Status acquire(const std::function<Status()>& check_contents);
-  // Deletes every key, token, function and script.
-  Status delete_contents();
+  // Deletes every key, token, function and script. Calls `prepare_load`, if it is set, before the
+  // first request that a low memory limit refuses.
+  Status delete_contents(const std::function<Status()>& prepare_load = {});
   // Returns a target whose writes execute only until the slots are released, or another restore
   // acquires them. Several threads may call it. Precondition: delete_contents() has succeeded.
   std::unique_ptr<transfer::ImportTarget> open_target();

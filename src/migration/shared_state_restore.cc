@@ -86,6 +86,40 @@ Status delete_user(client::ClusterClient& client, const std::string& name) {
   return {};
 }
 
+// A value of 0 is no limit.
+std::uint64_t parse_limit(std::string_view text) {
+  const std::int64_t bytes = resp::parse_int64(text).value_or(0);
+  return bytes > 0 ? static_cast<std::uint64_t>(bytes) : UINT64_MAX;
+}
+
+Result<std::string> read_setting(client::ClusterClient& client, const std::string& name) {
+  KEELKV_ASSIGN_OR_RETURN(const resp::Reply reply,
+                          execute_command(client, {"CONFIG", "GET", name}));
+  if (reply.elements.size() == 2) return reply.elements[1].text;
+  return make_error(ErrorCode::kCorruption, "CONFIG GET {} returned no value", name);
+}
+
+// Gives each limit that can refuse a load the highest of its current, default and archived values.
+Status raise_limits(client::ClusterClient& client, const Table& archived_settings) {
+  client::Command reset{"CONFIG", "SET"};
+  Table highest_values;
+  for (const std::string name : {"maxmemory", "proto-max-bulk-len", "client-query-buffer-limit"}) {
+    KEELKV_ASSIGN_OR_RETURN(std::string value, read_setting(client, name));
+    const auto archived = archived_settings.find(name);
+    if (archived != archived_settings.end() && parse_limit(archived->second) > parse_limit(value))
+      value = archived->second;
+    highest_values[name] = value;
+    reset.insert(reset.end(), {name, std::string(server::kDefaultParameterValue)});
+  }
+  KEELKV_RETURN_IF_ERROR(execute_command(client, std::move(reset)));
+  for (const auto& [name, value] : highest_values) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string default_value, read_setting(client, name));
+    if (parse_limit(value) > parse_limit(default_value))
+      KEELKV_RETURN_IF_ERROR(execute_command(client, {"CONFIG", "SET", name, value}));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status delete_earlier_temporary_users(client::ClusterClient& client, std::uint64_t run_number) {
@@ -169,28 +203,36 @@ Status SharedStateRestore::apply_changes(client::ClusterClient& client,
   return own_rules ? set_user(client, own_name, *own_rules) : Status();
 }
 
-Status SharedStateRestore::apply_and_release() {
+Status SharedStateRestore::prepare_load() {
   client::ClusterOptions options = lock_.get_options();
-  const std::string name = fmt::format("{}{}", kTemporaryUserPrefix, lock_.get_run_number());
-  options.credentials.user = name;
+  options.credentials.user = fmt::format("{}{}", kTemporaryUserPrefix, lock_.get_run_number());
   options.credentials.password = generate_random_hex(kPasswordLength);
-  KEELKV_RETURN_IF_ERROR(set_user(lock_.get_client(), name,
-                                  fmt::format("on >{} ~* +cluster|slots +migration +config|set "
+  KEELKV_RETURN_IF_ERROR(set_user(lock_.get_client(), options.credentials.user,
+                                  fmt::format("on >{} ~* +cluster|slots +migration +config "
                                               "+acl|list +acl|setuser +acl|deluser",
                                               options.credentials.password)));
-  client::ClusterClient client(options);
+  temporary_options_ = options;
   // A run that takes over after this check finds the temporary user, and deletes it.
-  const Status ownership = lock_.check_ownership();
-  Status status = connect_client(client);
-  if (!ownership) status = ownership;
-  if (status) status = apply_changes(client, options);
-  if (status) status = lock_.release(client);
+  KEELKV_RETURN_IF_ERROR(lock_.check_ownership());
+  client::ClusterClient client(std::move(options));
+  KEELKV_RETURN_IF_ERROR(connect_client(client));
+  return raise_limits(client, archived_.settings);
+}
+
+Status SharedStateRestore::apply_and_release() {
+  client::ClusterClient client(temporary_options_.value());
+  KEELKV_RETURN_IF_ERROR(connect_client(client));
+  KEELKV_RETURN_IF_ERROR(apply_changes(client, *temporary_options_));
+  return lock_.release(client);
+}
+
+void SharedStateRestore::delete_temporary_user() {
+  if (!temporary_options_) return;
+  const std::string& name = temporary_options_->credentials.user;
   // The deletion closes its own connection, so a repetition fails to authenticate.
-  const Status deletion = delete_user(client, name);
-  if (!deletion && !deletion.error().message.contains("WRONGPASS")) {
-    log_warning("delete the user {:?}, whose password is lost: {}", name, deletion.error().message);
-  }
-  return status;
+  const Status status = execute_concurrently(*temporary_options_, {{"ACL", "DELUSER", name}});
+  if (status || status.error().message.contains("WRONGPASS")) return;
+  log_warning("delete the user {:?}, whose password is lost: {}", name, status.error().message);
 }
 
 }  // namespace keelkv::migration

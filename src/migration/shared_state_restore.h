@@ -16,8 +16,12 @@ class SharedStateRestore {
 
   // Changes nothing. Fails if the tool cannot list the users, or a user would lose its password.
   Status check_users();
-  // Prints each change of a user, and then releases the lock.
+  // Creates the temporary user, and raises the limits that could refuse the archive's data.
+  // Precondition: the restore is in Phase::kRestoreLoading.
+  Status prepare_load();
+  // Prints each change of a user, and then releases the lock. Call it after prepare_load().
   Status apply_and_release();
+  void delete_temporary_user();
 
  private:
   client::Command make_settings_command() const;
@@ -26,6 +30,7 @@ class SharedStateRestore {
 
   RestoreLock& lock_;
   backup::UsersAndSettings archived_;
+  std::optional<client::ClusterOptions> temporary_options_;
 };
 
 }  // namespace keelkv::migration

@@ -33,6 +33,7 @@ class WholeRestore {
     Status status = summary ? Status() : std::unexpected(summary.error());
     if (status)
       status = shared_state_ ? shared_state_->apply_and_release() : lock_.release(client_);
+    if (shared_state_) shared_state_->delete_temporary_user();
     if (status) return summary;
     if (is_fenced(status.error()) || (is_locked_ && lock_.is_displaced()))
       return std::unexpected(make_takeover_error());
@@ -107,7 +108,9 @@ class WholeRestore {
     });
     if (!*lock_status_) return *lock_status_;
     is_locked_ = true;
-    return *(lock_status_ = lock_.delete_contents());
+    lock_status_ = lock_.delete_contents(
+        [this] { return shared_state_ ? shared_state_->prepare_load() : Status(); });
+    return *lock_status_;
   }
 
   Status load_tokens(const SlotSet& slots, backup::RebuiltShard& shard) {
