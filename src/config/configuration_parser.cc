@@ -115,6 +115,7 @@ void read_log_node(TableReader& reader, NodeConfiguration& node) {
 
 void read_data_node(TableReader& reader, NodeConfiguration& node) {
   reader.require_keys({"client_port"});
+  reader.read_path("directory", node.directory);
   node.client_host = node.host;
   reader.read_host("client_host", node.client_host);
   reader.read_integer("client_port", node.client_port, 1);

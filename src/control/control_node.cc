@@ -26,13 +26,14 @@ constexpr Duration kRefreshTimeout = 250ms;
 constexpr Duration kFanOutQueryTimeout = 1s;
 
 log::LogClientOptions make_client_options(const config::LogSettings& settings,
-                                          const config::NodeConfiguration& self) {
+                                          const config::NodeConfiguration& self, DataNodeHost& host) {
   return {.node_name = self.name,
           .site = self.site,
           .machine_id = config::get_machine_id(self),
           .has_explicit_machine = self.has_explicit_machine,
           .lease_duration = settings.lease_duration,
-          .worker_stall_timeout = settings.worker_stall_timeout};
+          .worker_stall_timeout = settings.worker_stall_timeout,
+          .witness_store = &host.get_witness_store()};
 }
 
 // Other data nodes can confirm the map of a node that is left over from an earlier cluster, but the
@@ -177,7 +178,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
                 .handle_broadcast = std::bind_front(&ControlNode::handle_broadcast, this)}),
       peer_versions_(context.versions),
       peers_(loop, context, view_, exchange_),
-      log_client_(loop, context, make_client_options(configuration_.log, node), lease_table),
+      log_client_(loop, context, make_client_options(configuration_.log, node, host), lease_table),
       snapshots_(loop, context),
       system_shard_(
           {.node_name = self_.name,

@@ -21,6 +21,7 @@
 
 namespace keelkv::log {
 class LeaseTable;
+class WitnessStore;
 }
 
 namespace keelkv::shard {
@@ -56,6 +57,8 @@ class DataNodeHost {
   virtual void apply_confirmation(MonotonicTime time) = 0;
 
   virtual const SharedStatePolicy& get_shared_state_policy() const = 0;
+
+  virtual log::WitnessStore& get_witness_store() = 0;
 
   // See server::FanOutRegistry.
   virtual std::optional<std::size_t> count_informed_fan_outs(const FanOutQuery& query) = 0;

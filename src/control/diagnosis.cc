@@ -48,7 +48,7 @@ bool is_member_lagging(const ClusterView& view, ShardId shard_id, const log::Mem
 }
 
 // An election that depends on a damaged member needs answers from every log node of two sites.
-bool lacks_witnesses(const ClusterState& state) {
+bool lacks_non_members(const ClusterState& state) {
   std::set<std::string> incomplete_sites;
   for (const log::NodeAddress& node : list_known_log_nodes(state.map, state.configuration)) {
     if (!state.view.is_available(node.name)) incomplete_sites.insert(node.site);
@@ -452,14 +452,14 @@ class Diagnosis {
             "; nothing proves that the log on {} is current, as after a reboot, a hang or a "
             "suspension",
             fmt::join(nodes[MemberHealth::kRecovering], " and "));
-        // Only a silent witness could know later members.
-        if (!lacks_witnesses(state_))
+        // Only a silent non-member could know later members.
+        if (!lacks_non_members(state_))
           advice += ", which loses nothing unless a disk or machine was restored from an old copy";
       }
     } else if (nodes[MemberHealth::kDamaged].size() > 1) {
       advice = "more than one member has lost data; see `keelkv cluster force-recover`";
     } else if (nodes[MemberHealth::kVoting].size() < log::kQuorumSize &&
-               !nodes[MemberHealth::kDamaged].empty() && lacks_witnesses(state_)) {
+               !nodes[MemberHealth::kDamaged].empty() && lacks_non_members(state_)) {
       advice =
           "start every log node of two sites; only if that is impossible, see `keelkv cluster "
           "force-recover`";
@@ -545,7 +545,7 @@ bool needs_forced_recovery(const ClusterState& state, ShardId shard_id) {
     }
     ++counts[member.health];
   }
-  const std::size_t max_damaged_count = lacks_witnesses(state) ? 0 : 1;
+  const std::size_t max_damaged_count = lacks_non_members(state) ? 0 : 1;
   return counts[MemberHealth::kVoting] < log::kQuorumSize &&
          (counts[MemberHealth::kUnreachable] > 0 ||
           counts[MemberHealth::kDamaged] > max_damaged_count);

@@ -1,5 +1,7 @@
 #include "log/protobuf_mappings.h"
 
+#include "log/client/witness_record.h"
+#include "log/client/witness_record.pb.h"
 #include "log/node/node_status.h"
 #include "log/node/node_status.pb.h"
 #include "log/storage/manifest.h"
@@ -29,6 +31,17 @@ KEELKV_MAP_STRUCT(log::Manifest, Manifest, identity, checkpoint_number, sequence
                   journal_offset, logs, quarantined_logs, cluster_version, cluster_id,
                   max_lease_duration, tracks_cluster_id);
 
+KEELKV_MAP_STRUCT(log::ClockReading, ClockReading, request_time, incarnation, node_time, unix_time,
+                  machine_id);
+KEELKV_MAP_STRUCT(log::Observation, Observation, reading, arrival_time);
+KEELKV_MAP_STRUCT(log::WitnessedMember, WitnessedMember, node_name, sync_mark, observation);
+KEELKV_MAP_STRUCT(log::TieBreakerSession, TieBreakerSession, proposer, last_bypass_epoch);
+KEELKV_MAP_STRUCT(log::WitnessRecord, WitnessRecord, shard_id, cluster_id, commit, members,
+                  sessions);
+KEELKV_MAP_STRUCT(log::WitnessFile, WitnessFile, node_name, sequence, records);
+
+template struct ProtobufCodec<log::WitnessRecord>;
+template struct ProtobufCodec<log::WitnessFile>;
 template struct ProtobufCodec<log::AcceptorState>;
 template struct ProtobufCodec<log::Manifest>;
 template struct ProtobufCodec<log::LogStatus>;

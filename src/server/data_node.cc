@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "commands/scan.h"
+#include "config/node_directory.h"
 #include "config/peer_context.h"
 #include "control/messages.h"
 #include "io/cores.h"
@@ -19,6 +20,7 @@
 #include "io/reservation_client.h"
 #include "io/tls.h"
 #include "io/watcher.h"
+#include "log/client/witness_thread.h"
 #include "server/client_port.h"
 #include "server/commands/session_commands.h"
 #include "server/memory/buffer_reclaim.h"
@@ -106,6 +108,7 @@ class DataNode final : public control::DataNodeHost {
         workers_created_(node.self.worker_count),
         workers_stopped_(node.self.worker_count) {
     node_.lease_table = &lease_thread_.get_lease_table();
+    node_.witness_store = &witness_thread_.get_store();
     node_.placement = &placement_;
     node_.reservations = &reservations_;
     node_.workers.resize(node.self.worker_count);
@@ -204,6 +207,8 @@ class DataNode final : public control::DataNodeHost {
                                                   MonotonicClock::now());
   }
 
+  log::WitnessStore& get_witness_store() override { return witness_thread_.get_store(); }
+
   UnixMilliseconds get_certificate_expiry_time() const override {
     return io::get_earliest_expiry_time({node_.client_tls.get(), node_.peer_context.tls.get()});
   }
@@ -293,6 +298,9 @@ class DataNode final : public control::DataNodeHost {
   SharedState state_;  // Belongs to the control thread.
   PortPlacement placement_;
   log::LeaseThread lease_thread_;
+  log::WitnessThread witness_thread_{
+      {node_.configuration.cluster.name, node_.self.name,
+       config::resolve_node_directory(node_.configuration, node_.self)}};
   io::ReservationClient reservations_{node_.peer_context};
   std::latch workers_created_;
   std::latch may_run_workers_{1};

@@ -22,6 +22,10 @@ namespace keelkv::io {
 class ReservationClient;
 }
 
+namespace keelkv::log {
+class WitnessStore;
+}
+
 namespace keelkv::control {
 class ControlPlane;
 }
@@ -47,6 +51,7 @@ struct NodeContext {
   MonotonicTime start_time = MonotonicClock::now();
   std::string run_id = generate_random_hex(40);
   log::LeaseTable* lease_table = nullptr;
+  log::WitnessStore* witness_store = nullptr;
   io::ReservationClient* reservations = nullptr;
   control::ControlPlane* control_plane = nullptr;
   PortPlacement* placement = nullptr;

@@ -23,7 +23,8 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout,
           .min_append_interval = settings.min_append_interval,
-          .max_backlog_bytes = settings.max_backlog_bytes};
+          .max_backlog_bytes = settings.max_backlog_bytes,
+          .witness_store = node.witness_store};
 }
 
 }  // namespace

@@ -173,7 +173,7 @@ def test_copy_with_later_commit_blocks_election(cluster, old_image, witness):
         lambda: cluster.get_shard()["log_members"][2]["health"] in ("voting", "recovering"),
         "the witness has reached log-c1",
     )
-    cluster.kill_nodes(witness)
+    cluster.wipe_nodes(*DATA_NODES)
     cluster.terminate_node("log-c1")
     old_image.restore_disk_and_memory()
     cluster.start_nodes("log-b1", "log-c1", *DATA_NODES)

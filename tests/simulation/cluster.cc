@@ -56,6 +56,7 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     data_nodes_.push_back(std::make_unique<SimulatedDataNode>(
         scheduler_, network_, index, std::move(client_options), options_.max_clock_rate_error));
     data_nodes_.back()->min_lease_duration = options_.min_lease_duration;
+    data_nodes_.back()->has_witness = options_.has_witnesses;
     data_nodes_.back()->log_nodes = addresses;
   }
 }

@@ -135,6 +135,7 @@ TEST_P(ExclusionRule, TieBreakerRemembersItsBypass) {
 }
 
 TEST_P(ExclusionRule, RestartedTieBreakerBypassesButTrustsNoSoleSource) {
+  has_witnesses_ = false;
   start_with_bug("bug_trust_restarted_tie_breaker");
   // The new copies would otherwise wait for log-c1, because they have not seen log-a1 restart.
   scope_.enable_bug("bug_trust_unobserved_restart");
@@ -189,6 +190,7 @@ TEST_P(ExclusionRule, ExclusionCountsOnlyOnceItHasCommitted) {
 }
 
 TEST_P(ExclusionRule, RebootedMemberVotesOnlyWithWhatItHasAcknowledged) {
+  has_witnesses_ = false;
   start_with_bug("bug_vote_without_acknowledged_records");
   const log::SimulatedFileSystem old_disk = get_log_node(kSiteB).copy_disk();
   get_log_node(kSiteC).kill();

@@ -202,7 +202,7 @@ TEST(Revocation, PrimaryThatIsRunningKeepsItsLeaseAfterReset) {
   EXPECT_EQ(run.find_violation(), "");
 }
 
-TEST(PromiseLeases, OfCopyThatWaitsForWitnessesDoNotStarveForcedRecovery) {
+TEST(PromiseLeases, OfCopyThatWaitsForNonMembersDoNotStarveForcedRecovery) {
   LoadedCluster run({.log_nodes_per_site = 2});
   for (const auto& node : run.cluster.get_log_nodes()) node->lose_power();
   run.confirmer.wipe_disk();

@@ -16,8 +16,8 @@ inline constexpr std::size_t kSiteC = 2;
 // Starts with the primary of shard 0 in site a.
 class LogScenario : public testing::Test {
  protected:
-  void start(const ClusterOptions& options = {},
-             RecordWorkload workload = {.mean_write_interval = 1ms}) {
+  void start(ClusterOptions options = {}, RecordWorkload workload = {.mean_write_interval = 1ms}) {
+    options.has_witnesses = has_witnesses_;
     cluster_.emplace(0, options);
     application_.emplace(*cluster_, workload);
     cluster_->start(*application_);
@@ -92,6 +92,8 @@ class LogScenario : public testing::Test {
   }
 
   InjectionScope scope_;
+  // Tests of the other defenses clear this, which stands for data nodes that lose their witnesses.
+  bool has_witnesses_ = true;
   bool expects_violation_ = false;
   std::optional<Cluster> cluster_;
   std::optional<RecordApplication> application_;

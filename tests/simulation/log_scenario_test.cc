@@ -147,6 +147,7 @@ TEST_F(LogScenario, ProvenRestartVotesWhileAnotherSiteIsSilent) {
 TEST_F(LogScenario, RolledBackMemberWaitsForOnlyOtherHolderOfWrites) {
   // The reboot alone has to block the election, as it does if a copy has observed the restarts.
   scope_.enable_bug("bug_trust_unobserved_restart");
+  has_witnesses_ = false;
   start();
   const log::SimulatedFileSystem old_disk = get_log_node(kSiteB).copy_disk();
   get_log_node(kSiteC).kill();
@@ -242,7 +243,7 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
 class FormerMembers : public LogScenario, public testing::WithParamInterface<bool> {};
 
 TEST_P(FormerMembers, ElectNobodyWhileCurrentOnesAreUnreachable) {
-  // The witnesses have to suffice, as they do for a copy whose seeds are only the former members.
+  // The non-members have to suffice, as they do for a copy whose seeds are only the former members.
   scope_.enable_bug("bug_elect_without_silent_node");
   start({.log_nodes_per_site = 2});
   restore_first_membership(/*wipes_third_member=*/GetParam());
@@ -252,7 +253,7 @@ TEST_P(FormerMembers, ElectNobodyWhileCurrentOnesAreUnreachable) {
   EXPECT_EQ(get_leader_name(), "");
   for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, false);
   EXPECT_TRUE(commits_within(30s));
-  EXPECT_GT(scope_.get_counts().at("log_witness_objected"), 0);
+  EXPECT_GT(scope_.get_counts().at("log_non_member_objected"), 0);
 }
 
 TEST_P(FormerMembers, ElectNobodyWhileSeedsWithCurrentOnesAreUnreachable) {

@@ -7,6 +7,8 @@ namespace {
 
 class LostCommit : public MutatedLogScenario {
  protected:
+  LostCommit() { has_witnesses_ = false; }
+
   // Leaves a second of commits on log-a1 alone, which is down. Log-b1 is reverted, and still down.
   void lose_commits_on_reverted_member() {
     get_log_node(kSiteC).kill();
@@ -237,8 +239,8 @@ TEST_P(LostCommit, QuarantineStartsBeforeEpochThatWasUsedTwice) {
   require_quarantine();
 }
 
-TEST_P(LostCommit, RebootedFormerMembersNeedWitnesses) {
-  start_with_bug("bug_elect_rebooted_members_without_witnesses", {.log_nodes_per_site = 2});
+TEST_P(LostCommit, RebootedFormerMembersNeedNonMembers) {
+  start_with_bug("bug_elect_rebooted_members_without_non_members", {.log_nodes_per_site = 2});
   // This stands for a copy whose seeds are only the former members.
   scope_.enable_bug("bug_elect_without_silent_node");
   restore_first_membership(/*wipes_third_member=*/false);
@@ -283,12 +285,12 @@ TEST_P(LostCommit, CopyBlocksElectionByWipedAndRolledBackMembers) {
 
 TEST_P(LostCommit, FirstElectionWaitsForLogNodeThatKnowsLaterMembers) {
   start_with_bug("bug_elect_without_silent_node", {.log_nodes_per_site = 2});
-  scope_.enable_bug("bug_elect_without_paused_witness");
+  scope_.enable_bug("bug_elect_without_paused_non_member");
   start_former_members_during_pause(500ms);
 }
 
-TEST_P(LostCommit, FirstElectionWaitsForPausedWitness) {
-  start_with_bug("bug_elect_without_paused_witness", {.log_nodes_per_site = 2});
+TEST_P(LostCommit, FirstElectionWaitsForPausedNonMember) {
+  start_with_bug("bug_elect_without_paused_non_member", {.log_nodes_per_site = 2});
   // This stands for a copy whose seeds are only the former members.
   scope_.enable_bug("bug_elect_without_silent_node");
   start_former_members_during_pause(8s);

@@ -26,6 +26,7 @@ class InjectionScope {
 
   static InjectionScope& get_current();
   void enable_bug(std::string bug) { enabled_bugs_.insert(std::move(bug)); }
+  void disable_bug(const std::string& bug) { enabled_bugs_.erase(bug); }
 
   // Returns how often each point was reached.
   const std::map<std::string, std::uint64_t, std::less<>>& get_counts() const { return counts_; }

@@ -5,22 +5,33 @@
 namespace keelkv::simulation {
 
 struct SimulatedDataNode::Process {
-  Process(Scheduler& scheduler, Network& network, const Clock& clock,
-          const log::LogClientOptions& options, Duration min_lease_duration)
-      : worker(scheduler, clock),
-        keeper_thread(scheduler, clock),
-        worker_environment(network, worker, {options.node_name, options.site}),
-        keeper_environment(network, keeper_thread, {options.node_name, options.site}),
-        keeper({std::min(min_lease_duration, options.lease_duration), options.lease_duration},
-               keeper_environment, lease_table),
-        client(log::LogClient::create(options, worker_environment, lease_table,
-                                      scheduler.draw_integer())) {
+  Process(SimulatedDataNode& node, const log::LogClientOptions& options)
+      : worker(node.scheduler_, node.clock_),
+        keeper_thread(node.scheduler_, node.clock_),
+        witness_thread(node.scheduler_, node.clock_),
+        witness_store(options.node_name, *node.witness_memory_, &node.disk_,
+                      [this, &node] {
+                        witness_thread.schedule(node.witness_write_duration,
+                                                [this] { witness_store.write_file(); });
+                      }),
+        worker_environment(node.network_, worker, {options.node_name, options.site}),
+        keeper_environment(node.network_, keeper_thread, {options.node_name, options.site}),
+        keeper({std::min(node.min_lease_duration, options.lease_duration), options.lease_duration},
+               keeper_environment, lease_table) {
+    log::LogClientOptions client_options = options;
+    if (node.has_witness) client_options.witness_store = &witness_store;
+    client = log::LogClient::create(std::move(client_options), worker_environment, lease_table,
+                                    node.scheduler_.draw_integer());
     worker_environment.set_handler(*client);
     keeper_environment.set_handler(keeper);
+    witness_thread.schedule_periodically(log::WitnessStore::kWriteInterval,
+                                         [this] { witness_store.write_file(); });
   }
 
   Thread worker;
   Thread keeper_thread;
+  Thread witness_thread;
+  log::WitnessStore witness_store;
   SimulatedEnvironment worker_environment;
   SimulatedEnvironment keeper_environment;
   log::LeaseTable lease_table;
@@ -47,7 +58,7 @@ NodeApplication& SimulatedDataNode::get_application() const { return *process_->
 void SimulatedDataNode::start(Application& application) {
   if (is_running()) return;
   scheduler_.trace("{} starts", get_name());
-  process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_, min_lease_duration);
+  process_ = std::make_unique<Process>(*this, options_);
   process_->client->set_log_nodes(log_nodes);
   process_->client->set_cluster_version(cluster_version_);
   process_->application = application.start_node(*this);
@@ -73,10 +84,23 @@ void SimulatedDataNode::kill() {
 }
 
 void SimulatedDataNode::lose_power() {
-  if (!is_running()) return;
-  process_->worker_environment.go_silent();
-  process_->keeper_environment.go_silent();
+  if (is_running()) {
+    process_->worker_environment.go_silent();
+    process_->keeper_environment.go_silent();
+  }
   kill();
+  disk_.lose_power();
+  witness_memory_ = std::make_unique<log::WitnessMemory>();
+}
+
+void SimulatedDataNode::wipe_witness() {
+  kill();
+  disk_ = log::SimulatedFileSystem(index_);
+  witness_memory_ = std::make_unique<log::WitnessMemory>();
+}
+
+void SimulatedDataNode::stall_disk_for(Duration duration) {
+  if (is_running()) process_->witness_thread.pause_for(duration);
 }
 
 void SimulatedDataNode::pause_for(Duration duration) {

@@ -6,8 +6,10 @@
 #include <optional>
 
 #include "log/client/log_client.h"
+#include "log/client/witness_store.h"
 #include "simulation/application.h"
 #include "simulation/network.h"
+#include "support/simulated_disk.h"
 
 namespace keelkv::simulation {
 
@@ -44,7 +46,15 @@ class SimulatedDataNode {
   // Resets the worker's connections to the log nodes of its own site.
   void reset_local_connections();
 
+  // Replace its contents only while the node is stopped.
+  log::SimulatedFileSystem& get_disk() { return disk_; }
+  // Stops the node, and erases the witness in shared memory and on disk.
+  void wipe_witness();
+  void stall_disk_for(Duration duration);
+
+  Duration witness_write_duration = 500us;  // It applies to the writes on request.
   // start() reads these.
+  bool has_witness = true;
   std::vector<log::NodeAddress> log_nodes;
   Duration min_lease_duration = Duration::max();
 
@@ -57,6 +67,8 @@ class SimulatedDataNode {
   const log::LogClientOptions options_;
   Clock clock_;
   ClusterVersion cluster_version_ = kNewestClusterVersion;
+  log::SimulatedFileSystem disk_{index_};
+  std::unique_ptr<log::WitnessMemory> witness_memory_ = std::make_unique<log::WitnessMemory>();
   std::unique_ptr<Process> process_;
 };
 

@@ -15,6 +15,8 @@ void suspend_machine(auto& node, Duration duration) {
 
 class Suspension : public MutatedLogScenario {
  protected:
+  Suspension() { has_witnesses_ = false; }
+
   // Returns 500 ms before kMissedTime has passed, with log-c1 and the other data nodes stopped.
   void commit_without_site_a() {
     cluster_->set_site_isolated("a", true);

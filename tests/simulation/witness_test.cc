@@ -1,58 +1,339 @@
-// This file tests which log nodes an election asks as witnesses after the cluster map has changed.
-#include "control/removed_log_nodes.h"
-#include "simulation/cluster_maps.h"
+// This file tests what data nodes remember about their logs across a restart or a reboot.
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {
 namespace {
 
-class Witnesses : public MutatedLogScenario {
+void kill_all_nodes(Cluster& cluster) {
+  for (const auto& node : cluster.get_data_nodes()) node->kill();
+  for (const auto& node : cluster.get_log_nodes()) node->kill();
+}
+
+void start_site(Cluster& cluster, std::size_t index) {
+  cluster.get_log_node(index).start();
+  cluster.get_data_node(index).start(cluster.get_application());
+}
+
+// In each scenario, log-b1 and log-c1 commit without log-a1, and log-b1 is then reverted.
+class WitnessOfRevert : public MutatedLogScenario {
  protected:
-  // Has each data node apply maps with these numbers of log nodes per site, as a ControlNode does.
-  void apply_maps(std::initializer_list<int> node_counts) {
-    config::Configuration configuration;
-    for (const auto& node : cluster_->get_log_nodes()) {
-      const log::NodeAddress& address = node->get_address();
-      configuration.nodes.push_back(
-          {.name = address.name, .role = config::NodeRole::kLog, .site = address.site});
-    }
-    std::set<std::string> mapped_node_names;
-    for (const int node_count : node_counts) {
-      const control::ClusterMap map = make_cluster_map(/*shard_count=*/1, node_count);
-      control::forget_removed_log_nodes(map, mapped_node_names, configuration);
-      std::vector<log::NodeAddress> addresses = control::list_known_log_nodes(map, configuration);
-      for (log::NodeAddress& address : addresses)
-        address = cluster_->find_log_node(address.name).get_address();
-      for (const auto& node : cluster_->get_data_nodes()) {
-        node->log_nodes = addresses;
-        node->get_log_client().set_log_nodes(addresses);
-      }
-    }
+  // Leaves every node stopped.
+  void commit_and_revert_member(Duration duration) {
+    get_log_node(kSiteA).kill();
+    const MachineImage image = get_log_node(kSiteB).copy_machine();
+    const Lsn commit_lsn = get_history().get_commit_lsn();
+    run_for(duration);
+    ASSERT_GT(get_history().get_commit_lsn(), commit_lsn + 100);
+    kill_all_nodes(*cluster_);
+    get_log_node(kSiteB).restore_machine(image);
   }
+
+  // Site c keeps the only copy.
+  void stop_witnesses() {
+    get_data_node(kSiteA).get_application().start_handover(kShardId, "data-c1");
+    run_for(1s);
+    for (const std::size_t index : {kSiteA, kSiteB}) get_data_node(index).kill();
+  }
+
+  void start_holder_last() {
+    for (const std::size_t index : {kSiteA, kSiteB}) start_site(*cluster_, index);
+    run_for(10s);
+    start_site(*cluster_, kSiteC);
+  }
+
+  // Stands for a process that resumes from an image, with an elapsed-time clock that is advanced.
+  void hide_restarts() { scope_.enable_bug("bug_trust_unobserved_restart"); }
 };
 
-TEST_P(Witnesses, ElectionDoesNotWaitForRetiredNodes) {
-  start_with_bug("bug_keep_retired_witness", {.log_nodes_per_site = 2});
-  apply_maps({2, 1});
-  for (const auto& node : cluster_->get_log_nodes()) node->lose_power();
-  get_log_node(kSiteA).wipe_disk();
+TEST_P(WitnessOfRevert, SyncMarkOutlastsRestart) {
+  start_with_bug("bug_forget_witnessed_sync_mark");
+  scope_.enable_bug("bug_forget_witnessed_commit");
+  hide_restarts();
+  commit_and_revert_member(3s);
+  start_holder_last();
+}
+
+TEST_P(WitnessOfRevert, CommitOutlastsRestart) {
+  start_with_bug("bug_forget_witnessed_commit");
+  scope_.enable_bug("bug_ignore_sync_mark");
+  hide_restarts();
+  commit_and_revert_member(3s);
+  start_holder_last();
+}
+
+TEST_P(WitnessOfRevert, CommitOutlastsRebootAndBlocksAnotherCandidate) {
+  start_with_bug("bug_forget_witnessed_commit");
+  scope_.enable_bug("bug_ignore_sync_mark");
+  hide_restarts();
+  commit_and_revert_member(3s);
+  get_data_node(kSiteA).wipe_witness();
+  get_data_node(kSiteB).lose_power();
+  start_holder_last();
+}
+
+TEST_P(WitnessOfRevert, MemberThatRanAfterItsWitnessesNeedsThirdMember) {
+  start_with_bug("bug_ignore_stop_time");
+  stop_witnesses();
+  run_for(3s);
+  commit_and_revert_member(3s);
+  start_holder_last();
+}
+
+TEST_P(WitnessOfRevert, MemberWhoseClockHasMissedTimeNeedsThirdMember) {
+  start_with_bug("bug_ignore_missed_time_of_witness");
+  stop_witnesses();
+  commit_and_revert_member(5s);
+  get_log_node(kSiteB).get_clock().jump_by(-5s);
+  run_for(100ms);
+  start_holder_last();
+}
+
+TEST_P(WitnessOfRevert, CopyThatWasCutOffLeavesNoObservation) {
+  start_with_bug("bug_witness_unobserved_member");
+  stop_witnesses();
+  get_data_node(kSiteB).wipe_witness();
+  get_data_node(kSiteA).start(*application_);
   run_for(2s);
-  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_log_node(index).start();
-  require(commits_within(5s), "the members elect a leader");
+  for (const char* name : {"log-b1", "log-c1"}) cluster_->get_network().cut_path(name, "data-a1");
+  commit_and_revert_member(4s);
+  for (const char* name : {"log-b1", "log-c1"})
+    cluster_->get_network().restore_path(name, "data-a1");
+  start_holder_last();
 }
 
-TEST_P(Witnesses, ElectionAsksNodesThatRolledBackMapLacks) {
-  scope_.enable_bug("bug_elect_without_silent_node");
-  start_with_bug("bug_forget_unmapped_witness", {.log_nodes_per_site = 2});
-  restore_first_membership(/*wipes_third_member=*/true);
-  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, true);
-  restart_data_nodes();
-  apply_maps({1});
-  require(!commits_within(5s), "the former members elect nobody");
-  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, false);
+INSTANTIATE_TEST_SUITE_P(, WitnessOfRevert, testing::Bool(), WitnessOfRevert::get_run_name);
+
+using WitnessLimit = WitnessOfRevert;
+
+// Sites a and b are in the state that TwoSitesRecoverAfterAllProcessesAreKilled has to serve from.
+TEST_F(WitnessLimit, RevertToStateOfWitnessesLosesCommits) {
+  start();
+  stop_witnesses();
+  commit_and_revert_member(3s);
+  start_holder_last();
+  expects_violation_ = true;
 }
 
-INSTANTIATE_TEST_SUITE_P(, Witnesses, testing::Bool(), Witnesses::get_run_name);
+TEST_F(LogScenario, TwoSitesRecoverAfterAllProcessesAreKilled) {
+  start();
+  for (const std::size_t lost_index : {kSiteA, kSiteB, kSiteC}) {
+    kill_all_nodes(*cluster_);
+    run_for(20s);
+    for (const std::size_t offset : {1, 2})
+      start_site(*cluster_, (lost_index + offset) % log::kMemberCount);
+    EXPECT_TRUE(commits_within(3s)) << lost_index;
+    start_site(*cluster_, lost_index);
+    run_for(3s);
+  }
+}
+
+TEST_F(LogScenario, FirstTwoSitesRecoverAfterSitesAreKilledInTurn) {
+  start();
+  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) {
+    get_data_node(index).kill();
+    get_log_node(index).kill();
+    run_for(5s);
+  }
+  for (const std::size_t index : {kSiteA, kSiteB}) start_site(*cluster_, index);
+  EXPECT_TRUE(commits_within(3s));
+  start_site(*cluster_, kSiteC);
+}
+
+TEST_F(LogScenario, SiteRebootsRepeatedlyWhileAnotherIsDown) {
+  start();
+  get_log_node(kSiteC).kill();
+  get_data_node(kSiteC).kill();
+  for (const std::size_t index : {kSiteB, kSiteA, kSiteB}) {
+    run_for(2s);
+    // The first reboot ends before an election can name the new session.
+    for (int count = 0; count < 2; ++count) {
+      get_log_node(index).lose_power();
+      get_data_node(index).lose_power();
+      run_for(2s);
+      start_site(*cluster_, index);
+      run_for(100ms);
+    }
+    EXPECT_TRUE(commits_within(3s)) << index;
+  }
+  start_site(*cluster_, kSiteC);
+}
+
+// In each scenario, log-a1 is excluded, and data-b1 later bypasses log-c1 with it.
+class WitnessOfBypass : public MutatedLogScenario {
+ protected:
+  void exclude_member_a() {
+    // Evidence of later commits would block the last election as well.
+    scope_.enable_bug("bug_ignore_commit_evidence");
+    scope_.enable_bug("bug_forget_witnessed_commit");
+    get_log_node(kSiteA).kill();
+    run_for(2s);
+    log_disk_ = get_log_node(kSiteB).copy_disk();
+  }
+
+  void stop_member_c() {
+    get_log_node(kSiteC).kill();
+    // This stands for copies that have observed log-c1 throughout.
+    scope_.enable_bug("bug_trust_unobserved_restart");
+  }
+
+  void attempt_bypass() {
+    get_log_node(kSiteA).start();
+    run_for(4s);
+  }
+
+  void reboot_site_b_without_member_a() {
+    get_log_node(kSiteA).kill();
+    get_data_node(kSiteB).lose_power();
+    get_log_node(kSiteB).lose_power();
+  }
+
+  void offer_member_c_as_sole_source() {
+    for (const std::size_t index : {kSiteB, kSiteC}) start_site(*cluster_, index);
+    run_for(5s);
+    get_log_node(kSiteA).start();
+  }
+
+  void roll_back_member_b() {
+    reboot_site_b_without_member_a();
+    get_log_node(kSiteB).restore_disk(log_disk_);
+    offer_member_c_as_sole_source();
+  }
+
+  log::SimulatedFileSystem log_disk_;
+};
+
+TEST_P(WitnessOfBypass, BypassWaitsForStalledDisk) {
+  start_with_bug("bug_bypass_before_witness_sync");
+  exclude_member_a();
+  stop_member_c();
+  get_data_node(kSiteB).stall_disk_for(1min);
+  attempt_bypass();
+  roll_back_member_b();
+}
+
+TEST_P(WitnessOfBypass, BypassWaitsWhileOlderFileCannotBeRemoved) {
+  start_with_bug("bug_ignore_witness_write_error");
+  exclude_member_a();
+  stop_member_c();
+  get_data_node(kSiteB).get_disk().fail_after(0);
+  attempt_bypass();
+  get_data_node(kSiteB).kill();
+  get_data_node(kSiteB).get_disk().clear_failure();
+  roll_back_member_b();
+}
+
+TEST_P(WitnessOfBypass, BypassByLaterSessionCounts) {
+  start_with_bug("bug_forget_bypass_for_earlier_sessions");
+  exclude_member_a();
+  stop_member_c();
+  get_data_node(kSiteB).kill();
+  get_data_node(kSiteB).start(*application_);
+  attempt_bypass();
+  roll_back_member_b();
+}
+
+TEST_P(WitnessOfBypass, StaleFileDoesNotVouchForWipedMember) {
+  start_with_bug("bug_trust_witness_of_damaged_member");
+  exclude_member_a();
+  const log::SimulatedFileSystem witness_disk = get_data_node(kSiteB).get_disk();
+  stop_member_c();
+  attempt_bypass();
+  reboot_site_b_without_member_a();
+  get_data_node(kSiteB).get_disk() = witness_disk;
+  get_log_node(kSiteB).wipe_disk();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(WitnessOfBypass, BypassByPreviousReleaseLeavesNoStaleFile) {
+  start_with_bug("bug_store_witness_before_finalization");
+  SimulatedDataNode& node = get_data_node(kSiteB);
+  node.wipe_witness();
+  node.set_cluster_version(ClusterVersion::k3);
+  node.start(*application_);
+  exclude_member_a();
+  stop_member_c();
+  node.kill();
+  node.has_witness = false;
+  node.start(*application_);
+  attempt_bypass();
+  node.has_witness = true;
+  roll_back_member_b();
+}
+
+INSTANTIATE_TEST_SUITE_P(, WitnessOfBypass, testing::Bool(), WitnessOfBypass::get_run_name);
+
+using WitnessOnFullDisk = WitnessOfBypass;
+
+TEST_F(WitnessOnFullDisk, BypassRemovesFileAndProceeds) {
+  start();
+  exclude_member_a();
+  stop_member_c();
+  get_data_node(kSiteB).get_disk().set_capacity(0);
+  get_log_node(kSiteA).start();
+  EXPECT_TRUE(commits_within(3s));
+  roll_back_member_b();
+}
+
+// Log-b1 is reverted to before commits with log-c1, in one of the ways that the guarantees cover.
+RunResult run_with_revert(std::uint64_t seed) {
+  enum class Sign { kStopTime, kClock, kRecord };
+  const auto sign = static_cast<Sign>(seed % 3);
+  ClusterOptions options;
+  if (seed % 4 == 0) options.shared_machine_sites = {"a", "c"};
+  Cluster cluster(seed, options);
+  Scheduler& scheduler = cluster.get_scheduler();
+  cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
+  RecordApplication application(cluster, {.mean_write_interval = 20ms});
+  cluster.start(application);
+  scheduler.run_until(3s);
+
+  constexpr Duration kImageTime = 5s;
+  for (const std::size_t index : {kSiteA, kSiteB}) {
+    Duration stop_time = scheduler.draw_duration({}, 2s);
+    if (sign == Sign::kClock) stop_time += kImageTime - 1s;
+    if (sign == Sign::kRecord && index == kSiteB) stop_time += kImageTime + 2s;
+    scheduler.schedule(stop_time, [&node = cluster.get_data_node(index)] { node.kill(); });
+  }
+  scheduler.run_until(kImageTime);
+  SimulatedLogNode& reverted = cluster.get_log_node(kSiteB);
+  cluster.get_log_node(kSiteA).kill();
+  const MachineImage image = reverted.copy_machine();
+  const Duration image_age = scheduler.draw_duration(4s, 8s);
+  scheduler.run_until(image_age);
+  kill_all_nodes(cluster);
+  reverted.restore_machine(image);
+  if (sign == Sign::kClock) reverted.get_clock().jump_by(-image_age);
+
+  // The bug stands for a process that resumes from its image, with an advanced clock.
+  InjectionScope& scope = InjectionScope::get_current();
+  if (sign == Sign::kRecord) scope.enable_bug("bug_trust_unobserved_restart");
+  for (const std::size_t index : {kSiteA, kSiteB}) {
+    SimulatedDataNode& node = cluster.get_data_node(index);
+    const bool is_needed = sign == Sign::kRecord && index == kSiteB;
+    if (scheduler.draw_chance(0.2)) node.lose_power();
+    if (scheduler.draw_chance(0.2) && !is_needed) node.wipe_witness();
+    // The only witness of a revert without any other sign has to run before the election.
+    scheduler.schedule(is_needed ? Duration() : scheduler.draw_duration(1s, 3s),
+                       [&] { node.start(application); });
+    scheduler.schedule(scheduler.draw_duration({}, is_needed ? 100ms : 3s),
+                       [&log_node = cluster.get_log_node(index)] { log_node.start(); });
+  }
+  scheduler.run_until(scheduler.draw_duration(3s, 8s));
+  start_site(cluster, kSiteC);
+  check_recovery(cluster);
+  scope.disable_bug("bug_trust_unobserved_restart");
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+TEST(WitnessFaults, RevertLosesNoCommit) {
+  expect_seeds_pass({.first = 0, .count = 30}, run_with_revert);
+}
+
+TEST(WitnessFaults, RevertBugsAreFound) {
+  for (const char* bug : {"bug_ignore_stop_time", "bug_ignore_missed_time_of_witness"})
+    expect_bug_is_found(bug, 500, run_with_revert);
+}
 
 }  // namespace
 }  // namespace keelkv::simulation

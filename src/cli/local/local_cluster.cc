@@ -12,6 +12,8 @@
 #include "cli/local/local_status.h"
 #include "cli/polling.h"
 #include "config/peer_context.h"
+#include "config/node_directory.h"
+#include "log/client/witness_thread.h"
 #include "log/storage/restart_proof.h"
 
 namespace keelkv::cli {
@@ -71,11 +73,10 @@ Result<Json> LocalCluster::start_cluster() {
 }
 
 Status LocalCluster::stop_cluster() const {
-  const Nodes log_nodes = list_nodes(NodeRole::kLog);
   KEELKV_RETURN_IF_ERROR(terminate_nodes(list_nodes(NodeRole::kData)));
-  KEELKV_RETURN_IF_ERROR(terminate_nodes(log_nodes));
+  KEELKV_RETURN_IF_ERROR(terminate_nodes(list_nodes(NodeRole::kLog)));
   // Nothing stays behind outside the directory.
-  KEELKV_RETURN_IF_ERROR(power_off_nodes(log_nodes));
+  KEELKV_RETURN_IF_ERROR(power_off_nodes(directory_.get_configuration().nodes));
   return kill_nodes({{.name = kRelayName}});
 }
 
@@ -133,10 +134,11 @@ Status LocalCluster::kill_nodes(const Nodes& nodes) const {
 
 Status LocalCluster::power_off_nodes(const Nodes& nodes) const {
   KEELKV_RETURN_IF_ERROR(kill_nodes(nodes));
+  const config::Configuration& configuration = directory_.get_configuration();
   for (const NodeConfiguration& node : nodes) {
-    if (node.role != NodeRole::kLog) continue;
-    log::remove_restart_proof(
-        {directory_.get_configuration().cluster.name, node.name, node.directory});
+    const log::SharedMemoryKey key{configuration.cluster.name, node.name,
+                                   config::resolve_node_directory(configuration, node)};
+    node.role == NodeRole::kLog ? log::remove_restart_proof(key) : log::remove_witness_memory(key);
   }
   return {};
 }
@@ -144,15 +146,16 @@ Status LocalCluster::power_off_nodes(const Nodes& nodes) const {
 Status LocalCluster::wipe_nodes(const Nodes& nodes) const {
   KEELKV_RETURN_IF_ERROR(kill_nodes(nodes));
   for (const NodeConfiguration& node : nodes) {
-    if (node.role != NodeRole::kLog) continue;
+    const std::filesystem::path directory =
+        config::resolve_node_directory(directory_.get_configuration(), node);
     // The directory itself stays, since it may be a mount point.
     std::error_code error;
-    std::filesystem::create_directories(node.directory, error);
-    for (std::filesystem::directory_iterator entry(node.directory, error), end; entry != end;
+    std::filesystem::create_directories(directory, error);
+    for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
          entry.increment(error)) {
       if (std::filesystem::remove_all(entry->path(), error); error) break;
     }
-    if (error) return make_system_error(error.value(), "cannot wipe " + node.directory.string());
+    if (error) return make_system_error(error.value(), "cannot wipe " + directory.string());
   }
   return {};
 }

@@ -6,23 +6,28 @@
 
 #include "log/client/client_context.h"
 #include "log/client/election.h"
+#include "log/client/witness.h"
 
 namespace keelkv::log {
 
 class Candidacy {
  public:
-  Candidacy(ClientContext& context, ShardId shard_id, Election election, MonotonicTime now)
-      : context_(context), shard_id_(shard_id), election_(std::move(election)), start_time_(now) {
+  // The owner calls decide_outcome() this often while is_awaiting_sync().
+  static constexpr Duration kSyncCheckInterval = 1ms;
+
+  Candidacy(ClientContext& context, ShardId shard_id, Witness& witness, Election election,
+            MonotonicTime now)
+      : context_(context), shard_id_(shard_id), witness_(witness), election_(std::move(election)), start_time_(now) {
     for (std::size_t index = 0; index < kParticipantCount; ++index) {
       const NodeAddress* node =
           find_participant(election_.get_prepare().proposed_membership, index);
       if (node != nullptr) connections_.try_emplace(index, context, *node);
     }
     send_to_participants(election_.get_prepare());
-    for (const Election::Witness& witness : election_.get_witnesses()) {
-      witness_connections_.emplace_back(context, witness.node);
+    for (const Election::NonMember& non_member : election_.get_non_members()) {
+      non_member_connections_.emplace_back(context, non_member.node);
     }
-    query_witnesses();
+    query_non_members();
   }
 
   const Election& get_election() const { return election_; }
@@ -33,18 +38,27 @@ class Candidacy {
     for (const auto& [index, handle] : connections_) {
       if (handle.get_id() == connection) election_.record_result(index, result);
     }
-    for (std::size_t index = 0; index < witness_connections_.size(); ++index) {
-      if (witness_connections_[index].get_id() != connection) continue;
-      election_.record_witness_result(index, result);
+    for (std::size_t index = 0; index < non_member_connections_.size(); ++index) {
+      if (non_member_connections_[index].get_id() != connection) continue;
+      election_.record_non_member_result(index, result);
     }
   }
 
-  // A witness refuses the Prepare, and the refusal carries its status. Call this periodically,
-  // because the connections to the witnesses are opened only for this election.
-  void query_witnesses() {
-    for (std::size_t index = 0; index < witness_connections_.size(); ++index) {
-      if (election_.get_witnesses()[index].has_answered) continue;
-      context_.send(witness_connections_[index].get_id(), shard_id_, election_.get_prepare());
+  // Works like Election::get_outcome(), but a bypass is won only once the witness has synced it.
+  Election::Outcome decide_outcome() {
+    const Election::Outcome outcome = election_.get_outcome();
+    is_awaiting_sync_ = outcome == Election::Outcome::kWon &&
+                        !witness_.record_won_election(election_) && !election_.is_forced();
+    return is_awaiting_sync_ ? Election::Outcome::kPending : outcome;
+  }
+  bool is_awaiting_sync() const { return is_awaiting_sync_; }
+
+  // A non-member refuses the Prepare, and the refusal carries its status. Call this periodically,
+  // because the connections to the non-members are opened only for this election.
+  void query_non_members() {
+    for (std::size_t index = 0; index < non_member_connections_.size(); ++index) {
+      if (election_.get_non_members()[index].has_answered) continue;
+      context_.send(non_member_connections_[index].get_id(), shard_id_, election_.get_prepare());
     }
   }
 
@@ -53,7 +67,7 @@ class Candidacy {
     const Duration interval = context_.get_options().lease_duration / kRenewalsPerLease;
     if (now >= renewal_time_ + interval) {
       renewal_time_ = now;
-      query_witnesses();
+      query_non_members();
       const LeaseClaim claim{shard_id_, election_.get_epoch(), election_.get_prepare().proposer,
                              true};
       for (const auto& [index, connection] : connections_) {
@@ -90,11 +104,13 @@ class Candidacy {
 
   ClientContext& context_;
   const ShardId shard_id_;
+  Witness& witness_;
   Election election_;
+  bool is_awaiting_sync_ = false;
   const MonotonicTime start_time_;
   MonotonicTime renewal_time_ = start_time_;
   std::map<std::size_t, ConnectionHandle> connections_;  // The keys are participant indexes.
-  std::vector<ConnectionHandle> witness_connections_;
+  std::vector<ConnectionHandle> non_member_connections_;
 };
 
 }  // namespace keelkv::log

@@ -61,7 +61,7 @@ bool depends_on_non_voting_member(const Electorate& electorate) {
   const auto& [membership, reports] = electorate;
   return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize &&
          (count_members(membership, reports, MemberHealth::kDamaged) > 0 ||
-          !reach_injection_point("bug_elect_rebooted_members_without_witnesses"));
+          !reach_injection_point("bug_elect_rebooted_members_without_non_members"));
 }
 
 // Returns the predecessor that `proposed` names as the member at `index`.
@@ -229,7 +229,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   prepare.proposer = input.proposer;
   if (!election.outvoted_branch_) prepare.exclusion = input.exclusion;
   election.node_name_ = input.node_name;
-  election.last_bypass_epoch_ = input.last_bypass_epoch;
+  election.sessions_.assign(input.sessions.begin(), input.sessions.end());
   election.is_required_ = input.is_required;
   election.was_unobserved_ = input.was_unobserved;
   election.has_missed_time_ = input.has_missed_time;
@@ -295,8 +295,8 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
       !prepare.exclusion && depends_on_non_voting_member(select_electorate(
                                 prepare.proposed_membership, reports, predecessor_reports));
   if (election.may_count_non_voting_member_ && !input.may_force) {
-    election.select_witnesses(input.log_nodes, reports);
-    election.needs_all_witnesses_ = input.needs_all_witnesses;
+    election.select_non_members(input.log_nodes, reports);
+    election.needs_all_non_members_ = input.needs_all_non_members;
   }
   return election;
 }
@@ -315,28 +315,28 @@ void Election::record_result(std::size_t index, const PrepareResult& result) {
   }
 }
 
-void Election::record_witness_result(std::size_t witness_index, const PrepareResult& result) {
+void Election::record_non_member_result(std::size_t non_member_index, const PrepareResult& result) {
   if (result.epoch != prepare_.epoch) return;
-  Witness& witness = witnesses_[witness_index];
-  witness.has_answered = true;
+  NonMember& non_member = non_members_[non_member_index];
+  non_member.has_answered = true;
   const AcceptorState& state = result.status.state;
   if (state.followed_epoch > followed_epoch_ &&
       has_newer_member(state.membership, prepare_.known_membership)) {
-    reach_injection_point("log_witness_objected");
-    conflicting_witness_ = witness.node;
+    reach_injection_point("log_non_member_objected");
+    conflicting_non_member_ = non_member.node;
   }
 }
 
 Election::Outcome Election::get_outcome() const {
-  if (conflicting_witness_) return Outcome::kLost;
+  if (conflicting_non_member_) return Outcome::kLost;
   const Electorate promisers = get_promisers();
   if (!is_forced_ && has_quorum(promisers) && has_required_promises() && !find_missing_commit()) {
-    // A sole source needs no witnesses, because a move would have ended its exclusion.
+    // A sole source needs no non-members, because a move would have ended its exclusion.
     if (prepare_.exclusion || !depends_on_non_voting_member(promisers)) return Outcome::kWon;
     // All members have promised, but a predecessor may still make up for one that does not vote.
     if (is_awaiting_result()) return Outcome::kPending;
     if (!may_count_non_voting_member_) return Outcome::kLost;
-    return has_witness_quorum() ? Outcome::kWon : Outcome::kPending;
+    return has_non_member_quorum() ? Outcome::kWon : Outcome::kPending;
   }
   if (is_awaiting_result()) return Outcome::kPending;
   for (std::size_t index = 0; index < kParticipantCount; ++index) {
@@ -445,7 +445,7 @@ bool Election::has_quorum(const Electorate& electorate) const {
   }
   if (!has_election_quorum(membership, counted)) {
     return exclusion &&
-           has_sole_source(*exclusion, membership, reports, prepare_.proposer, last_bypass_epoch_);
+           has_sole_source(*exclusion, membership, reports, sessions_);
   }
   return find_bypass_tie_breaker(membership, reports).value_or(node_name_) == node_name_ ||
          reach_injection_point("bug_bypass_without_tie_breaker");
@@ -468,24 +468,24 @@ bool Election::has_required_promises() const {
   return true;
 }
 
-void Election::select_witnesses(std::span<const NodeAddress> log_nodes,
+void Election::select_non_members(std::span<const NodeAddress> log_nodes,
                                 const MemberReports& reports) {
   for (const LogStatus* status : reports) {
     if (status != nullptr)
       followed_epoch_ = std::max(followed_epoch_, status->state.followed_epoch);
   }
   for (const NodeAddress& node : log_nodes) {
-    if (!find_member_index(prepare_.proposed_membership, node.name)) witnesses_.push_back({node});
+    if (!find_member_index(prepare_.proposed_membership, node.name)) non_members_.push_back({node});
   }
 }
 
 // Two members of any later membership have then answered, and at most one of them has lost data.
-bool Election::has_witness_quorum() const {
+bool Election::has_non_member_quorum() const {
   std::set<std::string_view> silent_sites;
-  for (const Witness& witness : witnesses_) {
-    if (!witness.has_answered) silent_sites.insert(witness.node.site);
+  for (const NonMember& non_member : non_members_) {
+    if (!non_member.has_answered) silent_sites.insert(non_member.node.site);
   }
-  return silent_sites.size() <= (needs_all_witnesses_ ? 0 : kMemberCount - kQuorumSize);
+  return silent_sites.size() <= (needs_all_non_members_ ? 0 : kMemberCount - kQuorumSize);
 }
 
 // After a loss of two members, the survivor's snapshot can be newer than any log.

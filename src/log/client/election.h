@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/client/log_session.h"
+#include "log/client/witness_record.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::log {
@@ -100,7 +101,7 @@ struct ElectionInput {
   bool may_force = false;
   MemberFlags is_unreadable{};             // A forced election adopts none of these members' logs.
   std::span<const NodeAddress> log_nodes;  // These are all log nodes of the cluster.
-  bool needs_all_witnesses = false;        // Otherwise those of one site may stay silent.
+  bool needs_all_non_members = false;        // Otherwise those of one site may stay silent.
   LeaseEvidence lease_evidence;
   // The adopted log must reach this committed position, and those that the promisers know of.
   Position own_commit;
@@ -116,7 +117,7 @@ struct ElectionInput {
   std::uint64_t epoch_gap = 0;         // This is the number of epochs to skip.
   std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
   std::string_view node_name;          // This is the proposer's data node.
-  Epoch last_bypass_epoch = 0;  // This is the last one that the proposer has won with is_bypass().
+  std::span<const TieBreakerSession> sessions;  // See Witness::get_sessions().
   // Unless it is a tie, `membership` and `reports` have nothing from its nodes.
   std::optional<RecoveryConflict> conflict;
 };
@@ -137,15 +138,15 @@ class Election {
   Outcome get_outcome() const;
 
   // A non-voting member may be a former one that has lost its tombstone. If the quorum depends on
-  // it, the other log nodes are witnesses: those of two sites have to deny that the log has moved.
-  struct Witness {
+  // it, the other log nodes are non-members: those of two sites have to deny that the log has moved.
+  struct NonMember {
     NodeAddress node;
     bool has_answered = false;
   };
-  const std::vector<Witness>& get_witnesses() const { return witnesses_; }
-  void record_witness_result(std::size_t witness_index, const PrepareResult& result);
-  // The witness that knows later members, if the election was lost to one.
-  const std::optional<NodeAddress>& get_conflicting_witness() const { return conflicting_witness_; }
+  const std::vector<NonMember>& get_non_members() const { return non_members_; }
+  void record_non_member_result(std::size_t non_member_index, const PrepareResult& result);
+  // The non-member that knows later members, if the election was lost to one.
+  const std::optional<NodeAddress>& get_conflicting_non_member() const { return conflicting_non_member_; }
 
   // Returns a committed position that no promiser has, if that alone keeps a quorum from winning.
   std::optional<Position> find_missing_commit() const;
@@ -166,13 +167,13 @@ class Election {
   EpochHistory get_adopted_history() const;
 
  private:
-  void select_witnesses(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
+  void select_non_members(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
   bool has_quorum(const Electorate& electorate) const;
   bool is_outvoted(const Member& member) const;
   // Returns {0, 0} if `commit` belongs to the outvoted branch, and otherwise `commit`.
   Position filter_commit(Position commit) const;
   bool is_awaiting_result() const;
-  bool has_witness_quorum() const;
+  bool has_non_member_quorum() const;
   bool has_required_promises() const;
   Position get_usable_end(const LogStatus& status) const;
   Electorate get_promisers() const;
@@ -196,12 +197,12 @@ class Election {
   Position own_commit_;
   bool is_by_leader_ = false;
   std::string node_name_;
-  Epoch last_bypass_epoch_ = 0;
+  std::vector<TieBreakerSession> sessions_;
   bool may_count_non_voting_member_ = false;
-  bool needs_all_witnesses_ = false;
-  std::vector<Witness> witnesses_;
+  bool needs_all_non_members_ = false;
+  std::vector<NonMember> non_members_;
   Epoch followed_epoch_ = 0;  // The highest among the members.
-  std::optional<NodeAddress> conflicting_witness_;
+  std::optional<NodeAddress> conflicting_non_member_;
 };
 
 }  // namespace keelkv::log

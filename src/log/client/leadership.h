@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "log/client/candidacy.h"
-#include "log/client/election_guard.h"
 #include "log/client/exclusion_policy.h"
 #include "log/client/member_tracker.h"
 #include "log/client/read_confirmer.h"
@@ -20,7 +19,7 @@ namespace keelkv::log {
 class Leadership {
  public:
   // Starts to renew the lease. The epoch starts once the adopted log is complete.
-  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members, ElectionGuard& guard,
+  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members, Witness& witness,
              const Election& won_election, MonotonicTime now);
   ~Leadership();
 
@@ -58,12 +57,13 @@ class Leadership {
   void start_reconfiguration(bool needs_reconfiguration, bool is_move_ready, MonotonicTime now);
   bool update_move();
   bool delete_former_copy(const NodeAddress& node);
+  void continue_reconfiguration(MonotonicTime now);
   void finish_reconfiguration(MonotonicTime now);
 
   ClientContext& context_;
   const ShardId shard_id_;
   MemberTracker& members_;
-  ElectionGuard& guard_;
+  Witness& witness_;
   const ProposerId proposer_;
   std::shared_ptr<Lease> lease_;
   ReadConfirmer read_confirmer_;

@@ -38,7 +38,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   }
 
   void set_cluster_version(ClusterVersion version) override {
+    if (version == context_.get_cluster_version()) return;
     context_.set_cluster_version(version);
+    // Each sample updates the witness, which may now be stored.
+    for (const auto& [shard_id, entry] : sessions_) entry.session->request_clock_samples();
   }
 
   void set_cluster_id(const std::string& cluster_id) override {

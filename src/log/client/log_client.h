@@ -16,6 +16,8 @@
 
 namespace keelkv::log {
 
+class WitnessStore;
+
 struct LogClientOptions {
   std::string node_name;  // This is the name of the local data node.
   std::string site;       // Followers prefer the member in this site.
@@ -32,6 +34,8 @@ struct LogClientOptions {
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // The limit applies to each session.
   // Committed entries that a leader keeps for a member that lags.
   std::uint64_t max_retained_bytes = 8 * kMiB;
+  // It must outlive the client. Without one, a session knows nothing of earlier sessions.
+  WitnessStore* witness_store = nullptr;
 };
 
 // Represents the outcome of LogClient::query_log_end.

@@ -27,9 +27,9 @@ std::uint64_t estimate_bytes_after(const LogStatus& status, Lsn lsn) {
 
 }  // namespace
 
-MemberTracker::MemberTracker(ClientContext& context, ShardId shard_id,
+MemberTracker::MemberTracker(ClientContext& context, ShardId shard_id, Witness& witness,
                              std::vector<NodeAddress> seeds)
-    : context_(context), shard_id_(shard_id), seeds_(std::move(seeds)) {}
+    : context_(context), shard_id_(shard_id), witness_(witness), seeds_(std::move(seeds)) {}
 
 MemberTracker::~MemberTracker() {
   for (const Peer& peer : peers_) context_.send(peer.connection.get_id(), shard_id_, Unwatch{});
@@ -73,6 +73,7 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
       latest && latest->incarnation == status.incarnation && latest->sequence >= status.sequence;
   if (is_outdated) return;
   latest = status;
+  peer->has_reported = true;
   peer->shard_time_offset_ms =
       status.shard_time - context_.get_environment().get_time().time_since_epoch() / 1ms;
   // The status of a reverted node must not replace the evidence against it.
@@ -205,11 +206,33 @@ bool MemberTracker::update() {
   update_conflict();
   update_membership();
   update_peers();
+  resume_observations();
   record_checked_ends();
   start_observations();
   correct_clock_drift();
+  witness_.check_earlier_commit(get_reports());
+  const Position earlier_commit = witness_.get_earlier_commit();
+  if (std::exchange(announced_commit_, earlier_commit) < earlier_commit) schedule_watches();
+  update_witness();
   next_observation_time_ = {};
   return true;
+}
+
+void MemberTracker::update_witness() {
+  if (!membership_) return;
+  const MemberFlags was_unobserved = find_unobserved_members();
+  // The next session will not know which member has these records.
+  const bool has_unobserved_records = std::ranges::any_of(
+      peers_, [this](const Peer& peer) { return peer.unobserved_end > witness_.get_commit(); });
+  std::vector<WitnessedMember> members;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const Peer& peer = get_peer((*membership_)[index]);
+    members.push_back({peer.node.name, peer.sync_mark, peer.earlier_observation});
+    if (!was_unobserved[index] || reach_injection_point("bug_witness_unobserved_member"))
+      members.back().observation = {peer.reading, peer.reading_arrival_time};
+    if (has_unobserved_records) members.back().observation.reset();
+  }
+  witness_.record_members(std::move(members));
 }
 
 bool MemberTracker::observe_leases(MonotonicTime now) {
@@ -336,6 +359,7 @@ void MemberTracker::add_observations(ElectionInput& input) const {
   if (!is_complete) input.was_unobserved.fill(true);
   input.unobserved_ends = get_unobserved_ends();
   input.conflict = conflict_;
+  input.sessions = witness_.get_sessions();
   input.has_missed_time = find_members_with_missed_time(
       !is_complete && !reach_injection_point("bug_trust_verification_before_clock_check"));
 }
@@ -390,7 +414,7 @@ bool MemberTracker::has_verified_quorum() const {
 
 bool MemberTracker::has_heard_from(ConnectionId connection) const {
   return std::ranges::any_of(peers_, [connection](const Peer& peer) {
-    return peer.connection.get_id() == connection && peer.sync_mark.incarnation != 0;
+    return peer.connection.get_id() == connection && peer.has_reported;
   });
 }
 
@@ -580,13 +604,35 @@ void MemberTracker::record_checked_ends() {
 }
 
 MemberPositions MemberTracker::get_unobserved_ends() const {
+  Position witnessed_commit = witness_.get_earlier_commit();
+  for (const LogStatus* status : get_reports()) {
+    if (status != nullptr) witnessed_commit = std::max(witnessed_commit, status->witnessed_commit);
+  }
   MemberPositions ends{};
-  std::ranges::transform(*membership_, ends.begin(), [this](const Member& member) {
+  std::ranges::transform(*membership_, ends.begin(), [&](const Member& member) {
     const Peer* peer = find_peer(member.node.name);
     // A forced recovery has given up the records of a member without an incarnation.
-    return peer == nullptr || member.incarnation == 0 ? Position{} : peer->unobserved_end;
+    return peer == nullptr || member.incarnation == 0
+               ? Position{}
+               : std::max(peer->unobserved_end, witnessed_commit);
   });
   return ends;
+}
+
+void MemberTracker::resume_observations() {
+  for (Peer& peer : peers_) {
+    if (!peer.earlier_observation || !peer.status || peer.reading.incarnation == 0 ||
+        peer.reading.request_time < peer.connection_time) {
+      continue;
+    }
+    const Observation earlier = *std::exchange(peer.earlier_observation, std::nullopt);
+    if (!has_observed_stop(earlier, *peer.status, {peer.reading, peer.reading_arrival_time}))
+      continue;
+    reach_injection_point("log_observation_resumed");
+    peer.is_observed = true;
+    peer.unanswered_attempt_count =
+        context_.get_environment().count_unanswered_attempts(peer.connection.get_id());
+  }
 }
 
 void MemberTracker::start_observations() {
@@ -727,7 +773,11 @@ void MemberTracker::update_peers() {
     return true;
   });
   for (const auto& [name, node] : nodes) {
-    peers_.push_back({node, ConnectionHandle(context_, node)});
+    Peer& peer = peers_.emplace_back(node, ConnectionHandle(context_, node));
+    if (const std::optional<WitnessedMember> earlier = witness_.take_earlier_member(name)) {
+      peer.sync_mark = earlier->sync_mark;
+      peer.earlier_observation = earlier->observation;
+    }
     has_due_watch_ = true;
   }
 }

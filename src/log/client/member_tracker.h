@@ -10,6 +10,7 @@
 #include "log/client/clock_reading.h"
 #include "log/client/election.h"
 #include "log/client/lease_observer.h"
+#include "log/client/witness.h"
 
 namespace keelkv::log {
 
@@ -26,6 +27,9 @@ class MemberTracker {
     std::optional<LogStatus> previous_status;  // This is the last one that was invalidated.
     bool is_watch_due = true;
     SyncMark sync_mark;  // This comes from the latest status. It outlasts the connection.
+    bool has_reported = false;
+    // An earlier session has left this. It is checked against the node's first answer.
+    std::optional<Observation> earlier_observation;
     // The copy has seen the node follow a leader, and has lost no connection to it since, except
     // by the end of its process.
     bool is_observed = false;
@@ -59,7 +63,7 @@ class MemberTracker {
     Position unobserved_end;
   };
 
-  MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
+  MemberTracker(ClientContext& context, ShardId shard_id, Witness& witness, std::vector<NodeAddress> seeds);
   ~MemberTracker();
 
   void set_seeds(std::vector<NodeAddress> seeds);
@@ -91,6 +95,9 @@ class MemberTracker {
   // Recomputes the membership and the set of watched nodes. Returns whether anything has changed
   // since the last call. Invalidates the pointers that the methods below returned.
   bool update();
+
+  // Stores the sync marks and observations for the next session.
+  void update_witness();
 
   // Updates get_lease_evidence() if a status has changed or get_next_observation_time() has come,
   // and returns whether it did.
@@ -137,7 +144,7 @@ class MemberTracker {
   // leader last sent them its time. Their machines may have resumed from a memory image.
   MemberFlags find_members_with_missed_time(bool includes_verified = false) const;
   MemberFlags find_unverified_members(const MemberReports& reports) const;
-  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends` and `conflict` of `input`.
+  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends`, `sessions` and `conflict` of `input`.
   void add_observations(ElectionInput& input) const;
 
   // A leader sends nothing to a member, and counts none of its grants, while this returns true.
@@ -170,6 +177,7 @@ class MemberTracker {
   bool has_unobserved_last_commits(const Peer& peer) const;
   void record_checked_ends();
   MemberPositions get_unobserved_ends() const;
+  void resume_observations();
   void start_observations();
   void update_conflict();
   void correct_clock_drift();
@@ -181,6 +189,8 @@ class MemberTracker {
 
   ClientContext& context_;
   const ShardId shard_id_;
+  Witness& witness_;
+  Position announced_commit_;  // This is the last Watch::witnessed_commit.
   std::vector<NodeAddress> seeds_;
   std::vector<NodeAddress> extra_nodes_;
   std::vector<NodeAddress> consulted_nodes_;

@@ -21,7 +21,7 @@ QuorumSession::QuorumSession(ClientContext& context, SessionOwner& owner, Sessio
       listener_(listener),
       shard_id_(options.shard_id),
       proposer_(context.generate_id()),
-      members_(context, shard_id_, std::move(options.seeds)),
+      members_(context, shard_id_, witness_, std::move(options.seeds)),
       feed_(context, shard_id_, members_),
       is_eligible_(options.is_eligible),
       election_rank_(options.election_rank),
@@ -102,6 +102,7 @@ void QuorumSession::request_clock_samples() {
 
 void QuorumSession::sample_clocks(MonotonicTime now) {
   next_clock_sample_time_ = get_next_tick(now, kClockSampleInterval);
+  members_.update_witness();
   for (const ConnectionId connection : sampled_connections_) {
     if (context_.is_connected(connection)) context_.request_clock_sample(connection);
   }
@@ -207,6 +208,11 @@ void QuorumSession::handle_confirmation_result(MonotonicTime now) {
   request_poll();
 }
 
+void QuorumSession::set_applied(Position position) {
+  applied_ = position;
+  witness_.record_commit(position);
+}
+
 void QuorumSession::report_confirmation(MonotonicTime now) {
   if (is_leader() && leadership_->get_read_confirmer().take_progress(now)) {
     listener_.handle_confirmation();
@@ -248,7 +254,7 @@ void QuorumSession::resume_feed() {
 
 void QuorumSession::restart_from(Position position) {
   KEELKV_CHECK(!is_leader(), "restart_from on the leader of shard {}", shard_id_);
-  applied_ = position;
+  set_applied(position);
   feed_.discard_retained_data();
   is_waiting_for_snapshot_ = false;
   is_caught_up_ = has_reached_feed_end_ = false;
@@ -278,8 +284,8 @@ void QuorumSession::discard_former_member(NodeAddress node) {
 void QuorumSession::force_recover(const std::vector<std::string>& required_nodes) {
   if (is_leader()) return;
   force_request_.emplace(members_, required_nodes, context_.get_environment().get_time());
-  // A candidacy that waits for witnesses could outlast the request.
-  if (role_ == Role::kCandidate && !candidacy_->get_election().get_witnesses().empty()) interrupt();
+  // A candidacy that waits for non-members could outlast the request.
+  if (role_ == Role::kCandidate && !candidacy_->get_election().get_non_members().empty()) interrupt();
   schedule_election_check();
 }
 
@@ -291,6 +297,7 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
   }
   watch.machine_id = options.machine_id;
   watch.leader_epoch = status_.leader_epoch;
+  watch.witnessed_commit = witness_.get_earlier_commit();
   watch.is_gateway = needs_acknowledgements_;
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
   if (is_leader() && peer.is_verified && members_.has_verified_quorum()) {

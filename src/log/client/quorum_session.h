@@ -108,10 +108,12 @@ class QuorumSession final : public LogSession {
   void handle_read_result(ConnectionId connection, const ReadResult& result,
                           std::string_view entries);
   void handle_append_result(ConnectionId connection, const AppendResult& result);
+  void continue_candidacy(MonotonicTime now);
   void continue_adoption(MonotonicTime now);
   void start_serving();
   void become_follower(std::string_view reason, const std::string& successor_name = {});
 
+  void set_applied(Position position);
   void report_confirmation(MonotonicTime now);
   Watch make_watch(const MemberTracker::Peer& peer) const;
   void update_status();
@@ -125,6 +127,7 @@ class QuorumSession final : public LogSession {
   SessionListener& listener_;
   const ShardId shard_id_;
   const ProposerId proposer_;
+  Witness witness_{context_, shard_id_, proposer_};
   MemberTracker members_;
   FeedReader feed_;
   ElectionGuard guard_{context_, shard_id_, members_};
@@ -155,7 +158,7 @@ class QuorumSession final : public LogSession {
   MonotonicTime leaderless_since_ =
       MonotonicTime::max();  // An election has been possible since this time.
   MonotonicTime backoff_end_;
-  MonotonicTime witness_deadline_ = MonotonicTime::max();
+  MonotonicTime non_member_deadline_ = MonotonicTime::max();
   std::optional<ForceRequest> force_request_;
   int failed_election_count_ = 0;
   int election_timeout_count_ = 0;

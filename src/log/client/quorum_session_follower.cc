@@ -19,8 +19,8 @@ constexpr Duration kStartupRankDelay = 250ms;
 constexpr Duration kNewLogRankDelay = 1s;
 // A follower that lags campaigns once its feed has delivered nothing for this long.
 constexpr Duration kFeedWaitTimeout = 100ms;
-// A silent witness matters only if two members have lost data. It counts as down after this time.
-constexpr Duration kWitnessTimeout = 10s;
+// A silent non-member matters only if two members have lost data. It counts as down after this time.
+constexpr Duration kNonMemberTimeout = 10s;
 
 }  // namespace
 
@@ -113,7 +113,7 @@ bool QuorumSession::apply_entry(const EntryView& entry) {
   KEELKV_CHECK(!is_leader() && entry.header.first_lsn == applied_.lsn + 1,
                "shard {} would apply lsn {} after lsn {} with is_leader {}", shard_id_,
                entry.header.first_lsn, applied_.lsn, is_leader());
-  applied_ = entry.get_end();
+  set_applied(entry.get_end());
   if (force_request_ && !status_.has_live_leader) [[unlikely]]
     force_request_->postpone_expiry(context_.get_environment().get_time());
   const bool is_own =
@@ -141,8 +141,8 @@ void QuorumSession::require_snapshot(bool has_diverged) {
 // Campaigns if it is this copy's turn. Otherwise returns when that will be.
 MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   const bool may_force = force_request_ && force_request_->permits_election(now);
-  const bool needs_all_witnesses = !members_.has_seen_leader() && now < witness_deadline_ &&
-                                   !reach_injection_point("bug_elect_without_paused_witness");
+  const bool needs_all_non_members = !members_.has_seen_leader() && now < non_member_deadline_ &&
+                                   !reach_injection_point("bug_elect_without_paused_non_member");
   std::optional<Election> election;
   if (can_campaign() && members_.get_membership()) {
     ElectionInput input{.proposer = proposer_,
@@ -155,7 +155,7 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
     input.predecessor_reports = members_.get_predecessor_reports(input.membership);
     input.elected_epoch = members_.get_elected_epoch();
     input.own_commit = applied_;
-    input.needs_all_witnesses = needs_all_witnesses;
+    input.needs_all_non_members = needs_all_non_members;
     if (may_force) skip_unreadable_logs(input);
     guard_.restrict_election(input);
     election = Election::plan(input);
@@ -190,11 +190,11 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   leaderless_since_ = MonotonicTime::max();
   last_used_epoch_ = election->get_epoch();
   reach_injection_point("log_election_started");
-  candidacy_.emplace(context_, shard_id_, *std::move(election), now);
+  candidacy_.emplace(context_, shard_id_, witness_, *std::move(election), now);
   candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
-  if (needs_all_witnesses && !candidacy_->get_election().get_witnesses().empty()) {
-    witness_deadline_ = std::min(witness_deadline_, now + kWitnessTimeout);
-    candidacy_deadline_ = std::min(candidacy_deadline_, witness_deadline_);
+  if (needs_all_non_members && !candidacy_->get_election().get_non_members().empty()) {
+    non_member_deadline_ = std::min(non_member_deadline_, now + kNonMemberTimeout);
+    candidacy_deadline_ = std::min(candidacy_deadline_, non_member_deadline_);
   }
   return candidacy_->renew_promise_leases(now);
 }

@@ -251,6 +251,9 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   watcher->gateway_lsn = watch.is_gateway ? watch.commit.lsn : Lsn();
   watcher->is_member = watch.is_member;
   watcher->leader_epoch = watch.leader_epoch;
+  // Another copy may be about to campaign without these records.
+  if (std::exchange(watcher->witnessed_commit, watch.witnessed_commit) < watch.witnessed_commit)
+    is_status_due_ |= watch.witnessed_commit > acceptor_.get_status(now).end;
   watcher->needs_acknowledgements = watch.needs_acknowledgements && watch.is_member;
   // A copy on this machine would not outlast a reboot.
   if (are_different_machines(watch.machine_id, context_.options.machine_id)) {
@@ -408,6 +411,7 @@ LogStatus HostedLog::make_status() {
   }
   for (const Watcher& watcher : watchers_) {
     status.watcher_epoch = std::max(status.watcher_epoch, watcher.leader_epoch);
+    status.witnessed_commit = std::max(status.witnessed_commit, watcher.witnessed_commit);
     // The choice must not depend on the order in which the watchers have connected.
     if (watcher.tie_breaker.proposer > status.tie_breaker.proposer) {
       status.tie_breaker = watcher.tie_breaker;

@@ -71,6 +71,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
     bool is_member = false;
     bool needs_acknowledgements = false;
     Epoch leader_epoch = 0;
+    Position witnessed_commit;
     TieBreaker tie_breaker;
   };
   struct CatchUpRead {

@@ -85,6 +85,8 @@ struct LogStatus {
   UnixMilliseconds shard_time = 0;
   // The node has acknowledged no later position. It is {0, 0} if that is unknown.
   Position acknowledged_end;
+  MonotonicTime previous_stop_time;  // See LogStorage::get_previous_stop_time().
+  Position witnessed_commit;  // This is the highest Watch::witnessed_commit among its watchers.
 };
 
 // Asks for the status once.
@@ -132,6 +134,9 @@ struct Watch {
   // The member advances its LogStatus::shard_time to this. It is 0 unless this connection shows
   // that the member's clock has fallen behind without a revert.
   UnixMilliseconds min_shard_time = 0;
+  // The copy has applied this position before a restart, and not since. Unlike `commit` it is not
+  // stored, because it may belong to an earlier log with the same shard ID.
+  Position witnessed_commit;
 };
 
 struct Unwatch {

@@ -1,14 +1,9 @@
 #include "log/storage/restart_proof.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
-
-#include <cerrno>
 
 #include "base/checksum.h"
 #include "base/injection.h"
-#include "io/file_descriptor.h"
 
 namespace keelkv::log {
 namespace {
@@ -16,38 +11,10 @@ namespace {
 constexpr std::string_view kNamePrefix = "keelkv-restart-proof-v1-";
 constexpr std::string_view kObjectDirectory = "/dev/shm";
 
-std::string get_object_name(const RestartProofKey& key) {
-  const std::filesystem::path path =
-      (std::filesystem::absolute(key.directory) / "").lexically_normal();
-  const std::string text = fmt::format("{}/{}:{}", key.cluster_name, key.node_name, path.native());
-  return fmt::format("/{}{:016x}", kNamePrefix, compute_checksum(text));
-}
-
-Result<std::shared_ptr<RestartProof>> map_object(const std::string& name, int open_flags) {
-  const io::FileDescriptor object(shm_open(name.c_str(), open_flags, S_IRUSR | S_IWUSR));
-  if (!object.is_valid()) return make_system_error(errno, "shm_open " + name);
-
-  struct stat status{};
-  if (fstat(object.get(), &status) != 0) return make_system_error(errno, "fstat " + name);
-  if (status.st_uid != geteuid()) {
-    return make_error(ErrorCode::kPermissionDenied, "shared memory object {} belongs to uid {}",
-                      name, status.st_uid);
-  }
-  // Unlike ftruncate, this fails on a full tmpfs instead of causing SIGBUS at the first store.
-  if (const int error_number = posix_fallocate(object.get(), 0, sizeof(RestartProof))) {
-    return make_system_error(error_number, "fallocate " + name);
-  }
-  void* address =
-      mmap(nullptr, sizeof(RestartProof), PROT_READ | PROT_WRITE, MAP_SHARED, object.get(), 0);
-  if (address == MAP_FAILED) return make_system_error(errno, "mmap " + name);
-  return std::shared_ptr<RestartProof>(static_cast<RestartProof*>(address),
-                                       [](RestartProof* proof) { munmap(proof, sizeof(*proof)); });
-}
-
 }  // namespace
 
-Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key) {
-  return map_object(get_object_name(key), O_RDWR | O_CREAT);
+Result<std::shared_ptr<RestartProof>> map_restart_proof(const SharedMemoryKey& key) {
+  return map_shared_memory<RestartProof>(get_shared_memory_name(kNamePrefix, key), /*may_create=*/true);
 }
 
 void visit_restart_proofs(const RestartProofVisitor& visit) {
@@ -56,7 +23,7 @@ void visit_restart_proofs(const RestartProofVisitor& visit) {
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (!name.starts_with(kNamePrefix)) continue;
-    if (const auto proof = map_object("/" + name, O_RDWR)) visit(**proof);
+    if (const auto proof = map_shared_memory<RestartProof>("/" + name, /*may_create=*/false)) visit(**proof);
   }
 }
 
@@ -75,6 +42,6 @@ void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
   proof.node_key = node_key;
 }
 
-void remove_restart_proof(const RestartProofKey& key) { shm_unlink(get_object_name(key).c_str()); }
+void remove_restart_proof(const SharedMemoryKey& key) { shm_unlink(get_shared_memory_name(kNamePrefix, key).c_str()); }
 
 }  // namespace keelkv::log

@@ -4,12 +4,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string_view>
 
-#include "base/result.h"
+#include "log/storage/shared_memory.h"
 
 namespace keelkv::log {
 
@@ -20,18 +19,12 @@ struct RestartProof {
   std::atomic<std::uint64_t> run_number = 0;       // Counts the starts of the process.
   std::atomic<std::uint64_t> synced_sequence = 0;  // It is raised before each acknowledgement.
   std::atomic<std::uint64_t> node_key = 0;         // See supersede_other_proofs().
-};
-
-// Selects a shared memory object. Containers that mount one /dev/shm can have equal paths.
-struct RestartProofKey {
-  std::string_view cluster_name;
-  std::string_view node_name;
-  std::filesystem::path directory;
+  std::atomic<std::int64_t> active_time_ns = 0;  // See LogStorage::record_activity().
 };
 
 // Maps the POSIX shared memory object of `key`, and creates it if needed. The caller must hold the
 // lock of `key.directory`.
-Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key);
+Result<std::shared_ptr<RestartProof>> map_restart_proof(const SharedMemoryKey& key);
 
 using RestartProofVisitor = std::function<void(RestartProof&)>;
 
@@ -46,6 +39,6 @@ void supersede_other_proofs(
     const std::function<void(const RestartProofVisitor&)>& visit_proofs = visit_restart_proofs);
 
 // Has the effect of a reboot on a stopped node: its next start is unproven.
-void remove_restart_proof(const RestartProofKey& key);
+void remove_restart_proof(const SharedMemoryKey& key);
 
 }  // namespace keelkv::log

@@ -9,8 +9,6 @@
 from regression.log.memory_image import check_resumed_member
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "member resumes with advanced clock"
-
 
 def main():
     return check_resumed_member(advances_clock=True)

@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "config/node_directory.h"
 #include "config/quantity.h"
 
 namespace keelkv::config {
@@ -63,6 +64,19 @@ std::string replace_in_nodes(std::string_view old_text, std::string_view new_tex
 std::string get_error(std::string_view text) {
   const Result<Configuration> result = parse_text(text);
   return result ? "no error" : result.error().message;
+}
+
+TEST(Configuration, ResolvesDirectoryOfDataNode) {
+  const auto resolve_directory = [](std::string_view text) {
+    const Configuration configuration = parse_text(text).value();
+    return resolve_node_directory(configuration, configuration.nodes[0]);
+  };
+  unsetenv("STATE_DIRECTORY");
+  EXPECT_EQ(resolve_directory(replace_in_nodes("directory = \"a\"", "directory = \"/var/a/\"")), "/var/data-a1");
+  setenv("STATE_DIRECTORY", "/state:/other", 1);
+  EXPECT_EQ(resolve_directory(kNodes), "/state/data-a1");
+  EXPECT_EQ(resolve_directory(replace_in_nodes("client_port", "directory = \"own\"\nclient_port")), "/etc/keelkv/own");
+  unsetenv("STATE_DIRECTORY");
 }
 
 TEST(Configuration, AppliesDefaultsAndResolvesPaths) {

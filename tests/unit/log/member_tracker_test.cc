@@ -2,32 +2,22 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/log/fake_environment.h"
+
 #include "log/client/lease_table.h"
 
 namespace keelkv::log {
 namespace {
 
 // A connection's ID is the port of its node.
-class FakeEnvironment final : public Environment {
- public:
-  MonotonicTime get_time() const override { return {}; }
-  UnixMilliseconds get_unix_time() const override { return 0; }
-  ConnectionId connect(const NodeAddress& node) override { return node.port; }
-  std::uint64_t count_unanswered_attempts(ConnectionId /*connection*/) const override { return 0; }
-  void disconnect(ConnectionId /*connection*/) override {}
-  void send(ConnectionId /*connection*/, std::string_view /*head*/,
-            std::string_view /*payload*/) override {}
-  std::size_t get_queued_bytes(ConnectionId /*connection*/) const override { return 0; }
-  void request_poll() override {}
-};
-
 TEST(MemberTracker, ComparesStatusesThatPrecedeClusterIdWithThatId) {
   for (const std::string majority_id : {"own", "other"}) {
     FakeEnvironment environment;
     LeaseTable lease_table;
     ClientContext context({}, environment, lease_table, /*random_seed=*/1);
+    Witness witness(context, /*shard_id=*/0, /*proposer=*/1);
     MemberTracker tracker(
-        context, /*shard_id=*/0,
+        context, /*shard_id=*/0, witness,
         {{"log-a1", "a", "host", 1}, {"log-b1", "b", "host", 2}, {"log-c1", "c", "host", 3}});
     tracker.update();
     LogStatus status;

@@ -86,11 +86,11 @@ TEST_F(StorageTest, LongerLeaseIsRememberedUntilItHasExpired) {
 
 TEST(RestartProofTest, OnlyTheLatestDirectoryOfANodeKeepsItsProof) {
   const std::string cluster_id = generate_random_hex(32);
-  const std::array<RestartProofKey, 3> keys{{{cluster_id, "log-a", "/first"},
+  const std::array<SharedMemoryKey, 3> keys{{{cluster_id, "log-a", "/first"},
                                              {cluster_id, "log-b", "/first"},
                                              {cluster_id, "log-a", "/second"}}};
   std::vector<std::shared_ptr<RestartProof>> proofs;
-  for (const RestartProofKey& key : keys) {
+  for (const SharedMemoryKey& key : keys) {
     RestartProof& proof = *proofs.emplace_back(map_restart_proof(key).value());
     proof.incarnation = 1;
     supersede_other_proofs(proof, cluster_id, key.node_name);
@@ -699,14 +699,14 @@ TEST(QuotaFileSystemTest, CountsExistingFilesAndFreedSpace) {
 
 TEST(RestartProofTest, NodesWithEqualDirectoryPathsHaveSeparateProofs) {
   const std::filesystem::path directory = "/keelkv-" + generate_random_hex(8);
-  const std::array<RestartProofKey, 3> keys{{{"first", "log-a1", directory},
+  const std::array<SharedMemoryKey, 3> keys{{{"first", "log-a1", directory},
                                              {"first", "log-b1", directory},
                                              {"second", "log-a1", directory}}};
   std::uint64_t incarnation = 0;
-  for (const RestartProofKey& key : keys)
+  for (const SharedMemoryKey& key : keys)
     map_restart_proof(key).value()->incarnation = ++incarnation;
   std::uint64_t expected_incarnation = 0;
-  for (const RestartProofKey& key : keys) {
+  for (const SharedMemoryKey& key : keys) {
     EXPECT_EQ(map_restart_proof(key).value()->incarnation, ++expected_incarnation);
     remove_restart_proof(key);
   }
