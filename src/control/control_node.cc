@@ -26,7 +26,8 @@ constexpr Duration kRefreshTimeout = 250ms;
 constexpr Duration kFanOutQueryTimeout = 1s;
 
 log::LogClientOptions make_client_options(const config::LogSettings& settings,
-                                          const config::NodeConfiguration& self, DataNodeHost& host) {
+                                          const config::NodeConfiguration& self,
+                                          DataNodeHost& host) {
   return {.node_name = self.name,
           .site = self.site,
           .machine_id = config::get_machine_id(self),

@@ -22,7 +22,7 @@
 namespace keelkv::log {
 class LeaseTable;
 class WitnessStore;
-}
+}  // namespace keelkv::log
 
 namespace keelkv::shard {
 class Shard;

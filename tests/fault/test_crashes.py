@@ -95,7 +95,9 @@ def are_shards_blocked(cluster):
     return len(shards) == 3 and all(shard.get("needs_forced_recovery") for shard in shards)
 
 
-def test_everything_is_killed_and_rebooted_data_nodes_wait_for_the_third_site(start_cluster, start_load):
+def test_everything_is_killed_and_rebooted_data_nodes_wait_for_the_third_site(
+    start_cluster, start_load
+):
     """No witness can tell whether a log node of the two sites has been reverted."""
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster)

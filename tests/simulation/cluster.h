@@ -21,8 +21,8 @@ struct ClusterOptions {
   // In these sites, data node i runs on the machine of log node i.
   std::set<std::string> shared_machine_sites;
   bool has_explicit_machines = true;  // Otherwise the machine IDs stand for boot IDs.
-  bool has_witnesses = true;          // Otherwise each data node starts without a memory of its logs.
-  log::LogClientOptions client;       // The cluster fills in node_name and site.
+  bool has_witnesses = true;     // Otherwise each data node starts without a memory of its logs.
+  log::LogClientOptions client;  // The cluster fills in node_name and site.
   // Leases adapt if this is below client.lease_duration.
   Duration min_lease_duration = Duration::max();
 };

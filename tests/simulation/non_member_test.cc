@@ -1,4 +1,5 @@
-// This file tests which log nodes an election asks as non-members after the cluster map has changed.
+// This file tests which log nodes an election asks as non-members after the cluster map has
+// changed.
 #include "control/removed_log_nodes.h"
 #include "simulation/cluster_maps.h"
 #include "simulation/log_scenario.h"

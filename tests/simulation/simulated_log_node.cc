@@ -91,8 +91,7 @@ void SimulatedLogNode::start() {
   ++start_count_;
   process.environment.set_handler(*process.service, [&process] { process.storage->flush(); });
   process.environment.start_listening();
-  process.thread.schedule_periodically(log::DiskStorage::kTickInterval,
-                                       [&process] {
+  process.thread.schedule_periodically(log::DiskStorage::kTickInterval, [&process] {
     process.storage->record_activity(process.environment.get_time());
     process.storage->tick();
   });

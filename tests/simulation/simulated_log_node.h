@@ -78,7 +78,8 @@ class SimulatedLogNode {
   void resume_image_after(Duration duration, bool keeps_local_connections = false);
   log::SimulatedFileSystem copy_disk() const { return disk_; }
   MachineImage copy_machine() const {
-    return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence, proof_->active_time_ns};
+    return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence,
+            proof_->active_time_ns};
   }
 
   // Returns null while the node is stopped.

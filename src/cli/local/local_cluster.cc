@@ -11,8 +11,8 @@
 #include "cli/local/delay_relay.h"
 #include "cli/local/local_status.h"
 #include "cli/polling.h"
-#include "config/peer_context.h"
 #include "config/node_directory.h"
+#include "config/peer_context.h"
 #include "log/client/witness_thread.h"
 #include "log/storage/restart_proof.h"
 

@@ -17,7 +17,11 @@ class Candidacy {
 
   Candidacy(ClientContext& context, ShardId shard_id, Witness& witness, Election election,
             MonotonicTime now)
-      : context_(context), shard_id_(shard_id), witness_(witness), election_(std::move(election)), start_time_(now) {
+      : context_(context),
+        shard_id_(shard_id),
+        witness_(witness),
+        election_(std::move(election)),
+        start_time_(now) {
     for (std::size_t index = 0; index < kParticipantCount; ++index) {
       const NodeAddress* node =
           find_participant(election_.get_prepare().proposed_membership, index);

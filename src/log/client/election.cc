@@ -444,8 +444,7 @@ bool Election::has_quorum(const Electorate& electorate) const {
     if (is_unverified[index]) membership[index].incarnation = 0;
   }
   if (!has_election_quorum(membership, counted)) {
-    return exclusion &&
-           has_sole_source(*exclusion, membership, reports, sessions_);
+    return exclusion && has_sole_source(*exclusion, membership, reports, sessions_);
   }
   return find_bypass_tie_breaker(membership, reports).value_or(node_name_) == node_name_ ||
          reach_injection_point("bug_bypass_without_tie_breaker");
@@ -469,7 +468,7 @@ bool Election::has_required_promises() const {
 }
 
 void Election::select_non_members(std::span<const NodeAddress> log_nodes,
-                                const MemberReports& reports) {
+                                  const MemberReports& reports) {
   for (const LogStatus* status : reports) {
     if (status != nullptr)
       followed_epoch_ = std::max(followed_epoch_, status->state.followed_epoch);

@@ -101,7 +101,7 @@ struct ElectionInput {
   bool may_force = false;
   MemberFlags is_unreadable{};             // A forced election adopts none of these members' logs.
   std::span<const NodeAddress> log_nodes;  // These are all log nodes of the cluster.
-  bool needs_all_non_members = false;        // Otherwise those of one site may stay silent.
+  bool needs_all_non_members = false;      // Otherwise those of one site may stay silent.
   LeaseEvidence lease_evidence;
   // The adopted log must reach this committed position, and those that the promisers know of.
   Position own_commit;
@@ -138,7 +138,8 @@ class Election {
   Outcome get_outcome() const;
 
   // A non-voting member may be a former one that has lost its tombstone. If the quorum depends on
-  // it, the other log nodes are non-members: those of two sites have to deny that the log has moved.
+  // it, the other log nodes are non-members: those of two sites have to deny that the log has
+  // moved.
   struct NonMember {
     NodeAddress node;
     bool has_answered = false;
@@ -146,7 +147,9 @@ class Election {
   const std::vector<NonMember>& get_non_members() const { return non_members_; }
   void record_non_member_result(std::size_t non_member_index, const PrepareResult& result);
   // The non-member that knows later members, if the election was lost to one.
-  const std::optional<NodeAddress>& get_conflicting_non_member() const { return conflicting_non_member_; }
+  const std::optional<NodeAddress>& get_conflicting_non_member() const {
+    return conflicting_non_member_;
+  }
 
   // Returns a committed position that no promiser has, if that alone keeps a quorum from winning.
   std::optional<Position> find_missing_commit() const;

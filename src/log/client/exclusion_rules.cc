@@ -36,7 +36,8 @@ const TieBreakerSession* find_tie_breaker(const Exclusion& exclusion, ProposerId
                : nullptr;
   }
   // The record of an earlier session may be stale. A bypass that it lacks is then on the member.
-  const bool has_lost_data = health == MemberHealth::kDamaged || status.state.exclusion != exclusion;
+  const bool has_lost_data =
+      health == MemberHealth::kDamaged || status.state.exclusion != exclusion;
   return session == sessions.begin() || !has_lost_data ||
                  reach_injection_point("bug_trust_witness_of_damaged_member")
              ? &*session

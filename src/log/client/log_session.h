@@ -190,6 +190,8 @@ class LogSession {
   // is not a commit LSN. Returns 0 on a follower.
   virtual Lsn get_offered_lsn() const = 0;
 
+  // A gateway needs its receipts from the log, so every member delays its trims for this copy.
+  virtual void set_gateway(bool /*is_gateway*/) {}
   // Has the member in this copy's site report its acknowledgements to this copy. A report can be
   // lost, so a gateway must also learn of commits from the leader.
   virtual void set_needs_acknowledgements(bool needs_acknowledgements) = 0;

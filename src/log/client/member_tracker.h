@@ -63,7 +63,8 @@ class MemberTracker {
     Position unobserved_end;
   };
 
-  MemberTracker(ClientContext& context, ShardId shard_id, Witness& witness, std::vector<NodeAddress> seeds);
+  MemberTracker(ClientContext& context, ShardId shard_id, Witness& witness,
+                std::vector<NodeAddress> seeds);
   ~MemberTracker();
 
   void set_seeds(std::vector<NodeAddress> seeds);
@@ -144,7 +145,8 @@ class MemberTracker {
   // leader last sent them its time. Their machines may have resumed from a memory image.
   MemberFlags find_members_with_missed_time(bool includes_verified = false) const;
   MemberFlags find_unverified_members(const MemberReports& reports) const;
-  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends`, `sessions` and `conflict` of `input`.
+  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends`, `sessions` and `conflict` of
+  // `input`.
   void add_observations(ElectionInput& input) const;
 
   // A leader sends nothing to a member, and counts none of its grants, while this returns true.

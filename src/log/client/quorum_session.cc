@@ -170,6 +170,12 @@ Lsn QuorumSession::get_offered_lsn() const {
              : Lsn();
 }
 
+void QuorumSession::set_gateway(bool is_gateway) {
+  if (std::exchange(is_gateway_, is_gateway) == is_gateway) return;
+  members_.schedule_watches();
+  request_poll();
+}
+
 void QuorumSession::set_needs_acknowledgements(bool needs_acknowledgements) {
   if (std::exchange(needs_acknowledgements_, needs_acknowledgements) == needs_acknowledgements)
     return;
@@ -285,7 +291,8 @@ void QuorumSession::force_recover(const std::vector<std::string>& required_nodes
   if (is_leader()) return;
   force_request_.emplace(members_, required_nodes, context_.get_environment().get_time());
   // A candidacy that waits for non-members could outlast the request.
-  if (role_ == Role::kCandidate && !candidacy_->get_election().get_non_members().empty()) interrupt();
+  if (role_ == Role::kCandidate && !candidacy_->get_election().get_non_members().empty())
+    interrupt();
   schedule_election_check();
 }
 
@@ -298,7 +305,7 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
   watch.machine_id = options.machine_id;
   watch.leader_epoch = status_.leader_epoch;
   watch.witnessed_commit = witness_.get_earlier_commit();
-  watch.is_gateway = needs_acknowledgements_;
+  watch.is_gateway = is_gateway_ && !is_leader();
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
   if (is_leader() && peer.is_verified && members_.has_verified_quorum()) {
     const Environment& environment = context_.get_environment();

@@ -55,6 +55,7 @@ class QuorumSession final : public LogSession {
   void set_backlog_limit(std::uint64_t byte_count) override;
   std::optional<Offer> make_offer(std::string_view gateway_site, Lsn max_lsn) override;
   Lsn get_offered_lsn() const override;
+  void set_gateway(bool is_gateway) override;
   void set_needs_acknowledgements(bool needs_acknowledgements) override;
   Lsn get_durable_lsn(const Offer& offer) const override;
   ReadRound get_read_round() const override { return context_.get_read_round(); }
@@ -137,6 +138,7 @@ class QuorumSession final : public LogSession {
   MonotonicTime next_clock_sample_time_;
   Role role_ = Role::kFollower;
   Position applied_;
+  bool is_gateway_ = false;
   bool needs_acknowledgements_ = false;
   Acknowledgement acknowledgement_;  // The member in this copy's site has reported it last.
   bool is_poll_scheduled_ = false;

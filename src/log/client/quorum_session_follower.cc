@@ -19,7 +19,8 @@ constexpr Duration kStartupRankDelay = 250ms;
 constexpr Duration kNewLogRankDelay = 1s;
 // A follower that lags campaigns once its feed has delivered nothing for this long.
 constexpr Duration kFeedWaitTimeout = 100ms;
-// A silent non-member matters only if two members have lost data. It counts as down after this time.
+// A silent non-member matters only if two members have lost data. It counts as down after this
+// time.
 constexpr Duration kNonMemberTimeout = 10s;
 
 }  // namespace
@@ -142,7 +143,7 @@ void QuorumSession::require_snapshot(bool has_diverged) {
 MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   const bool may_force = force_request_ && force_request_->permits_election(now);
   const bool needs_all_non_members = !members_.has_seen_leader() && now < non_member_deadline_ &&
-                                   !reach_injection_point("bug_elect_without_paused_non_member");
+                                     !reach_injection_point("bug_elect_without_paused_non_member");
   std::optional<Election> election;
   if (can_campaign() && members_.get_membership()) {
     ElectionInput input{.proposer = proposer_,

@@ -70,7 +70,8 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
 void QuorumSession::continue_candidacy(MonotonicTime now) {
   const Election::Outcome outcome = candidacy_->decide_outcome();
   const Election& election = candidacy_->get_election();
-  if (const auto& non_member = election.get_conflicting_non_member()) members_.consult_node(*non_member);
+  if (const auto& non_member = election.get_conflicting_non_member())
+    members_.consult_node(*non_member);
   if (outcome == Election::Outcome::kLost) {
     const std::optional<Position> missing_commit = election.find_missing_commit();
     if (missing_commit) guard_.record_missing_commit(*missing_commit);

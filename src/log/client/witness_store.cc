@@ -24,7 +24,8 @@ Result<WitnessFile> read_copy(FileSystem& file_system, const std::string& name) 
   KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
   KEELKV_ASSIGN_OR_RETURN(const std::string bytes,
                           read_range(*file, 0, std::min(size, kMaxFileBytes)));
-  const std::string_view body = std::string_view(bytes).substr(std::min(bytes.size(), make_file_header({}).size()));
+  const std::string_view body =
+      std::string_view(bytes).substr(std::min(bytes.size(), make_file_header({}).size()));
   if (!bytes.starts_with(make_file_header(body)))
     return make_error(ErrorCode::kCorruption, "its format or checksum is wrong");
   return ProtobufCodec<WitnessFile>::decode(body);
@@ -125,9 +126,9 @@ std::optional<WitnessFile> WitnessStore::read_file() {
     if (!file && file.error().code == ErrorCode::kNotFound) continue;
     may_have_file_ = true;
     if (file && file->node_name == node_name_) return *std::move(file);
-    log_warning("ignoring the file {}: {}", name,
-                file ? fmt::format("it belongs to node {:?}", file->node_name)
-                     : file.error().message);
+    log_warning(
+        "ignoring the file {}: {}", name,
+        file ? fmt::format("it belongs to node {:?}", file->node_name) : file.error().message);
   }
   return std::nullopt;
 }

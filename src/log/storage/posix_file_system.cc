@@ -204,7 +204,8 @@ Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::p
   KEELKV_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_directory(directory));
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_path_error("flock", directory);
-    return make_error(ErrorCode::kAlreadyExists, "directory {:?} is in use by another log node or data node",
+    return make_error(ErrorCode::kAlreadyExists,
+                      "directory {:?} is in use by another log node or data node",
                       directory.native());
   }
   // The other copy of the manifest, or the other sites, replace an unreadable sector.

@@ -14,7 +14,8 @@ constexpr std::string_view kObjectDirectory = "/dev/shm";
 }  // namespace
 
 Result<std::shared_ptr<RestartProof>> map_restart_proof(const SharedMemoryKey& key) {
-  return map_shared_memory<RestartProof>(get_shared_memory_name(kNamePrefix, key), /*may_create=*/true);
+  return map_shared_memory<RestartProof>(get_shared_memory_name(kNamePrefix, key),
+                                         /*may_create=*/true);
 }
 
 void visit_restart_proofs(const RestartProofVisitor& visit) {
@@ -23,7 +24,8 @@ void visit_restart_proofs(const RestartProofVisitor& visit) {
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (!name.starts_with(kNamePrefix)) continue;
-    if (const auto proof = map_shared_memory<RestartProof>("/" + name, /*may_create=*/false)) visit(**proof);
+    if (const auto proof = map_shared_memory<RestartProof>("/" + name, /*may_create=*/false))
+      visit(**proof);
   }
 }
 
@@ -42,6 +44,8 @@ void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
   proof.node_key = node_key;
 }
 
-void remove_restart_proof(const SharedMemoryKey& key) { shm_unlink(get_shared_memory_name(kNamePrefix, key).c_str()); }
+void remove_restart_proof(const SharedMemoryKey& key) {
+  shm_unlink(get_shared_memory_name(kNamePrefix, key).c_str());
+}
 
 }  // namespace keelkv::log

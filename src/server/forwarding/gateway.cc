@@ -117,6 +117,7 @@ void Gateway::open_stream() {
   probed_bytes_ = 0;
   state_ = State::kOpening;
   ++open_count_;
+  shard->get_log_session().set_gateway(primary_node_ != context.node_name);
   shard->get_log_session().set_needs_acknowledgements(context.offers_early_replies &&
                                                       primary_node_ != context.node_name);
 }
@@ -152,6 +153,8 @@ void Gateway::end_stream() {
   state_ = State::kClosed;
   is_interrupted_ = has_clients();
   offer_ = {};
+  // The outcomes of the requests in flight now come from the log alone.
+  if (!has_clients()) port_.find_shard()->get_log_session().set_gateway(false);
   port_.find_shard()->get_log_session().set_needs_acknowledgements(false);
   wake_room_waiters();
   durability_waiters_.clear();

@@ -72,10 +72,12 @@ TEST(Configuration, ResolvesDirectoryOfDataNode) {
     return resolve_node_directory(configuration, configuration.nodes[0]);
   };
   unsetenv("STATE_DIRECTORY");
-  EXPECT_EQ(resolve_directory(replace_in_nodes("directory = \"a\"", "directory = \"/var/a/\"")), "/var/data-a1");
+  EXPECT_EQ(resolve_directory(replace_in_nodes("directory = \"a\"", "directory = \"/var/a/\"")),
+            "/var/data-a1");
   setenv("STATE_DIRECTORY", "/state:/other", 1);
   EXPECT_EQ(resolve_directory(kNodes), "/state/data-a1");
-  EXPECT_EQ(resolve_directory(replace_in_nodes("client_port", "directory = \"own\"\nclient_port")), "/etc/keelkv/own");
+  EXPECT_EQ(resolve_directory(replace_in_nodes("client_port", "directory = \"own\"\nclient_port")),
+            "/etc/keelkv/own");
   unsetenv("STATE_DIRECTORY");
 }
 

@@ -2,9 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/log/fake_environment.h"
-
 #include "log/client/lease_table.h"
+#include "unit/log/fake_environment.h"
 
 namespace keelkv::log {
 namespace {
