@@ -1,5 +1,7 @@
 # A log process resumed from an old memory image, and voted
 
+[durable-witness.md](durable-witness.md) supersedes "What remains".
+
 It was a documented limit, which a model developer then reproduced with real processes.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # Two sites run, and the shard waits for the third (open)
 
+[durable-witness.md](durable-witness.md) supersedes "A site reboots".
+
 Model testers reported these outages. Two scripts now reproduce them. In each, A is the missing member, B the one that comes back, and C the survivor.
 
 ## A hung log process restarts

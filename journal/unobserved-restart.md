@@ -1,5 +1,7 @@
 # A reverted member elected a log without acknowledged writes
 
+[durable-witness.md](durable-witness.md) supersedes the wait after all processes are killed.
+
 Found by an independent model tester of the log and forced recovery; it was a documented limit.
 
 ## Symptom
