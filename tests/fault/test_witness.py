@@ -84,8 +84,7 @@ def test_member_reverted_together_with_its_witness_loses_writes_and_reports_them
     cluster.kill_nodes("data-a1", "log-a1")
     cluster.start_nodes("log-c1")
     assert increment_counter(cluster) == 2
-    cluster.wait_until_replicated()
-    time.sleep(0.5)  # Log-c1 stores that the write has committed.
+    time.sleep(1)  # Log-c1 stores that the write has committed.
     cluster.kill_nodes("c")
     cluster.reboot_nodes("b")
     image.restore_disk()

@@ -148,6 +148,8 @@ Status LocalCluster::wipe_nodes(const Nodes& nodes) const {
   for (const NodeConfiguration& node : nodes) {
     const std::filesystem::path directory =
         config::resolve_node_directory(directory_.get_configuration(), node);
+    // A log node's restart proof stays, but a data node's shared memory repeats its files.
+    if (node.role == NodeRole::kData) KEELKV_RETURN_IF_ERROR(power_off_nodes({node}));
     // The directory itself stays, since it may be a mount point.
     std::error_code error;
     std::filesystem::create_directories(directory, error);
