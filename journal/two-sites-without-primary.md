@@ -1,6 +1,6 @@
 # Two sites run, and the shard waits for the third (open)
 
-[durable-witness.md](durable-witness.md) supersedes "A site reboots".
+[durable-witness.md](durable-witness.md#the-tie-breaker-was-removed-again) has a failed attempt to serve after the reboot.
 
 Model testers reported these outages. Two scripts now reproduce them. In each, A is the missing member, B the one that comes back, and C the survivor.
 

@@ -84,9 +84,6 @@ typedef Proposer {
   byte followed_epoch; /* The highest among the promises, and that promiser's exclusion. */
   byte followed_exclusion;
   byte exclusion_commit_epochs[MEMBERS]; /* Each promise reports one. */
-#ifdef WITNESS
-  bool is_member_intact; /* The promise of member 1 is not damaged, and follows `exclusion`. */
-#endif
 #ifdef OFFERING_EPOCH
   byte local_length;    /* What the member in the leader's site has acknowledged. */
   byte offered_length;
@@ -104,15 +101,6 @@ typedef TieBreaker {
 Acceptor acceptors[MEMBERS];
 TieBreaker tie_breakers[MEMBERS];
 byte tie_breaker_restart_count;
-#ifdef WITNESS
-/* What the witness of member 1's tie-breaker has about its first session. */
-bool has_earlier_session;
-byte earlier_bypass_epoch;
-bool is_witness_stale;
-Acceptor image; /* Of member 1. */
-bool has_image;
-bool is_image_restored;
-#endif
 Proposer proposers[EPOCHS];
 Log committed;
 byte reboot_count;
@@ -173,35 +161,11 @@ hidden byte j;
 #define IS_NAMED_SESSION(member) (member != 1 || SESSION(P.exclusion) == tie_breaker_restart_count)
 #endif
 
-#ifdef BUG_TRUST_WITNESS_OF_DAMAGED_MEMBER
-#define MAY_USE_WITNESS has_earlier_session
-#else
-#define MAY_USE_WITNESS (has_earlier_session && P.is_member_intact)
-#endif
-
-#ifdef WITNESS
-#define HAS_WITNESSED_NO_BYPASS(member, source)                    \
-  (member == 1 && SESSION(P.exclusion) == 0 && MAY_USE_WITNESS && \
-   P.exclusion_commit_epochs[source] > earlier_bypass_epoch)
-#else
-#define HAS_WITNESSED_NO_BYPASS(member, source) false
-#endif
-
-/* The guarantees do not cover a member that is reverted together with its witness. */
-#ifdef REVERT_WITH_WITNESS
-#define MAY_REVERT_BESIDE(is_other_reverted) true
-#else
-#define MAY_REVERT_BESIDE(is_other_reverted) !is_other_reverted
-#endif
-
-#define HAS_WON_NO_BYPASS(member, source) \
-  (IS_NAMED_SESSION(member) && P.exclusion_commit_epochs[source] > tie_breakers[member].bypass_epoch)
-
 /* `source` holds every committed record, and `member` is a new incarnation. */
-#define IS_SOLE_SOURCE(member, source)                                                 \
-  (P.health[member] != NONE && P.health[source] == VOTING && IS_TIE_BREAKER(member) && \
-   EXCLUDES(P.exclusion, MEMBERS - (member) - (source)) &&                             \
-   (HAS_WON_NO_BYPASS(member, source) || HAS_WITNESSED_NO_BYPASS(member, source)))
+#define IS_SOLE_SOURCE(member, source)                                                      \
+  (P.health[member] != NONE && P.health[source] == VOTING && IS_TIE_BREAKER(member) &&      \
+   IS_NAMED_SESSION(member) && EXCLUDES(P.exclusion, MEMBERS - (member) - (source)) &&      \
+   P.exclusion_commit_epochs[source] > tie_breakers[member].bypass_epoch)
 #define HAS_SOLE_SOURCE(member) \
   (IS_SOLE_SOURCE(member, (member + 1) % MEMBERS) || IS_SOLE_SOURCE(member, (member + 2) % MEMBERS))
 #define MAY_WIN                                                                               \
@@ -428,19 +392,6 @@ end:
         fi
       }
 #endif
-#ifdef WITNESS
-      /* The witness syncs a bypass before the first Lead. */
-#if defined(BUG_BYPASS_BEFORE_WITNESS_SYNC)
-#define STORES_BYPASS (tie_breaker_restart_count > 0)
-#elif defined(BUG_FORGET_BYPASS_FOR_EARLIER_SESSIONS)
-#define STORES_BYPASS (tie_breaker_restart_count == 0)
-#else
-#define STORES_BYPASS true
-#endif
-      earlier_bypass_epoch =
-        (IS_BYPASS_BY(1) && IS_TIE_BREAKER(1) && STORES_BYPASS -> epoch : earlier_bypass_epoch);
-      P.is_member_intact = false;
-#endif
       P.followed_epoch = NONE;
       P.followed_exclusion = NONE;
       for (i : 0 .. MEMBERS - 1) {
@@ -537,10 +488,6 @@ end:
       record_promise();
       A.synced_length = A.log.length;
       P.health[a] = (A.is_damaged -> DAMAGED : (IS_VOTING(P.proposed[a]) -> VOTING : RECOVERING));
-#ifdef WITNESS
-      P.is_member_intact =
-        (a == 1 -> !A.is_damaged && A.exclusion == P.exclusion : P.is_member_intact);
-#endif
 #ifndef BUG_KEEP_EXCLUSION_AFTER_REBOOT
       P.exclusion_commit_epochs[a] =
         (MEMBER(A.exclusion_commit_epoch + 1, 0) > P.proposed[a] -> A.exclusion_commit_epoch : NONE);
@@ -602,23 +549,6 @@ inline lose_data() {
   A.synced_length = 0
 }
 
-inline copy_disk(destination, source) {
-  destination.promised_epoch = source.promised_epoch;
-  for (i : 0 .. MEMBERS - 1) { destination.membership[i] = source.membership[i] }
-  destination.voting_member = source.voting_member;
-  destination.followed_epoch = source.followed_epoch;
-  destination.exclusion = source.exclusion;
-  destination.exclusion_commit_epoch = source.exclusion_commit_epoch;
-  destination.synced_length = source.synced_length;
-  copy_log(destination.log, source.log)
-}
-
-inline restart_tie_breaker() {
-  a == 1 && tie_breaker_restart_count == 0 -> tie_breaker_restart_count++;
-  tie_breakers[a].campaign_epoch = NONE;
-  tie_breakers[a].bypass_epoch = NONE
-}
-
 active [MEMBERS] proctype machine() {
   byte a = _pid - EPOCHS - EPOCHS * MEMBERS;
 end:
@@ -647,24 +577,10 @@ end:
     }
 #endif
 #ifdef TIE_BREAKER_RESTARTS
-  :: d_step { restart_tie_breaker() } /* It has no witness, or has lost it. */
-#endif
-#ifdef WITNESS
-  :: d_step { restart_tie_breaker(); has_earlier_session = true }
   :: d_step {
-      has_earlier_session && earlier_bypass_epoch != NONE && a == 1 &&
-      MAY_REVERT_BESIDE(is_image_restored) -> is_witness_stale = true;
-      earlier_bypass_epoch = NONE
-    }
-  :: d_step {
-      a == 1 && !has_image && A.exclusion != NONE && A.log.length > 0 && A.incarnation == 0 ->
-      has_image = true;
-      copy_disk(image, A)
-    }
-  :: d_step { /* A rollback to a state in which the member followed an exclusion. */
-      MAY_LOSE_DATA && a == 1 && has_image && MAY_REVERT_BESIDE(is_witness_stale) -> lose_data();
-      copy_disk(A, image);
-      is_image_restored = true
+      a == 1 && tie_breaker_restart_count == 0 -> tie_breaker_restart_count++;
+      tie_breakers[a].campaign_epoch = NONE;
+      tie_breakers[a].bypass_epoch = NONE
     }
 #endif
   /* The holder's view of a lease ends no later than the acceptor's. */

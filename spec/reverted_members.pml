@@ -40,6 +40,9 @@ typedef Copy {
 Member members[2];
 Member image;
 Copy copies[COPIES];
+#ifdef SHARED_MACHINE
+Copy copy_image; /* The first copy runs on the machine of B, and is stopped in its image. */
+#endif
 byte length_of_a;
 byte committed_length;
 byte now;
@@ -76,11 +79,15 @@ hidden byte is_covered;
 #define HAS_STOPPED_IN_TIME (members[B].previous_stop_time == copies[c].answer_time)
 #endif
 
+/* A copy on the machine of B sees the missed time only in the clock of A. */
 #ifdef BUG_IGNORE_MISSED_TIME_OF_WITNESS
-#define HAS_OBSERVED_STOP (!members[B].has_leader && HAS_STOPPED_IN_TIME)
+#define HAVE_CLOCKS_AGREED true
+#elif defined(BUG_CONFIRM_CLOCK_WITHIN_SITE) && defined(SHARED_MACHINE)
+#define HAVE_CLOCKS_AGREED (c == 0 || !IS_CLOCK_BEHIND)
 #else
-#define HAS_OBSERVED_STOP (!members[B].has_leader && HAS_STOPPED_IN_TIME && !IS_CLOCK_BEHIND)
+#define HAVE_CLOCKS_AGREED !IS_CLOCK_BEHIND
 #endif
+#define HAS_OBSERVED_STOP (!members[B].has_leader && HAS_STOPPED_IN_TIME && HAVE_CLOCKS_AGREED)
 
 #ifdef BUG_WITNESS_UNOBSERVED_MEMBER
 #define MAY_STORE_OBSERVATION(copy) true
@@ -134,6 +141,24 @@ inline copy_member(destination, source) {
   destination.previous_stop_time = source.previous_stop_time
 }
 
+inline copy_witness(destination, source) {
+  destination.sync_mark = source.sync_mark;
+  destination.answer_time = source.answer_time;
+  destination.earlier_commit = source.earlier_commit;
+  destination.has_earlier_observation = source.has_earlier_observation;
+  destination.seen_commit = source.seen_commit;
+  destination.seen_length = source.seen_length;
+  destination.stop_mark = source.stop_mark
+}
+
+#ifdef SHARED_MACHINE
+#define IS_SHARING_COPY_STOPPED !copies[0].is_running
+#define COPY_WITNESS(destination, source) copy_witness(destination, source)
+#else
+#define IS_SHARING_COPY_STOPPED true
+#define COPY_WITNESS(destination, source) skip
+#endif
+
 inline store_record(member) {
   members[member].length = committed_length;
   members[member].has_leader = true
@@ -157,7 +182,8 @@ inline commit_record() {
 }
 
 inline revert_member(advances_clock, resumes_process) {
-  has_image && !is_reverted && (image.is_running || !resumes_process) ->
+  has_image && !is_reverted && (image.is_running || !resumes_process) && IS_SHARING_COPY_STOPPED ->
+  COPY_WITNESS(copies[0], copy_image);
   is_reverted = true;
   now++; /* A revert takes at least one tick. */
   has_resumed = resumes_process;
@@ -171,8 +197,7 @@ inline stop_copy(copy, keeps_witness) {
   fault_count < FAULTS && copy.is_running -> fault_count++;
   copy.is_running = false;
   copy.earlier_commit = MAX(copy.earlier_commit, copy.applied_length);
-  copy.has_earlier_observation = (copy.has_earlier_observation || MAY_STORE_OBSERVATION(copy)) &&
-                                 copy.unobserved_end <= copy.earlier_commit;
+  copy.has_earlier_observation = MAY_STORE_OBSERVATION(copy) && copy.unobserved_end <= copy.earlier_commit;
   copy.stop_mark = (copy.is_observed[B] && !is_reverted -> 1 + members[B].active_time : copy.stop_mark);
 #ifdef BUG_FORGET_WITNESSED_SYNC_MARK
   copy.sync_mark = 0;
@@ -296,7 +321,11 @@ end:
       members[B].active_time = (members[B].is_running -> members[B].clock : members[B].active_time);
       exchange_watches()
     }
-  :: d_step { !has_image -> has_image = true; copy_member(image, members[B]) }
+  :: d_step {
+      !has_image && IS_SHARING_COPY_STOPPED -> has_image = true;
+      copy_member(image, members[B]);
+      COPY_WITNESS(copy_image, copies[0])
+    }
   :: d_step { revert_member(false, false); exchange_watches() }
   :: d_step { revert_member(true, false); exchange_watches() }
   :: d_step { revert_member(false, true); exchange_watches() }

@@ -35,9 +35,7 @@ KEELKV_MAP_STRUCT(log::ClockReading, ClockReading, request_time, incarnation, no
                   machine_id);
 KEELKV_MAP_STRUCT(log::Observation, Observation, reading, arrival_time);
 KEELKV_MAP_STRUCT(log::WitnessedMember, WitnessedMember, node_name, sync_mark, observation);
-KEELKV_MAP_STRUCT(log::TieBreakerSession, TieBreakerSession, proposer, last_bypass_epoch);
-KEELKV_MAP_STRUCT(log::WitnessRecord, WitnessRecord, shard_id, cluster_id, commit, members,
-                  sessions);
+KEELKV_MAP_STRUCT(log::WitnessRecord, WitnessRecord, shard_id, cluster_id, commit, members);
 KEELKV_MAP_STRUCT(log::WitnessFile, WitnessFile, node_name, sequence, records);
 
 template struct ProtobufCodec<log::WitnessRecord>;

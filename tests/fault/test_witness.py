@@ -1,12 +1,13 @@
 """Tests what data nodes remember about their logs, and faults of the files that store it."""
 
+import re
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
-from harness import wait_until
-from harness.machine_image import MachineImage
+from harness import SITES, wait_until
 
 pytestmark = pytest.mark.prefers_memory
 
@@ -16,13 +17,13 @@ def increment_counter(cluster):
         return client.execute("INCR", "counter")
 
 
-def wait_until_excluded(cluster, index):
-    def is_excluded():
-        status = cluster.get_status()
-        logs = [status.get("cluster"), *status["shards"]]
-        return all(log and log["log_members"][index]["is_excluded"] for log in logs)
-
-    wait_until(is_excluded, f"member {index} is excluded")
+def wait_for_witnesses(cluster):
+    """Returns once each data node has written its files after a new write."""
+    increment_counter(cluster)
+    cluster.wait_until_replicated()
+    paths = [cluster.directory / f"data-{site}1" / "witness-1" for site in SITES]
+    wait_until(lambda: all(path.exists() for path in paths), "each data node has a witness")
+    time.sleep(1)  # Each copy stores its observations twice a second.
 
 
 def truncate_files(directory):
@@ -31,7 +32,7 @@ def truncate_files(directory):
 
 
 def copy_files_of_other_node(directory):
-    shutil.copytree(directory.with_name("data-a1"), directory, dirs_exist_ok=True)
+    shutil.copytree(directory.with_name("data-c1"), directory, dirs_exist_ok=True)
 
 
 def replace_directory_by_file(directory):
@@ -43,52 +44,34 @@ def replace_directory_by_file(directory):
     "damage_witness",
     [shutil.rmtree, truncate_files, copy_files_of_other_node, replace_directory_by_file],
 )
-def test_rebooted_site_without_usable_witness_waits_for_third_site(cluster, damage_witness):
-    cluster.kill_nodes("c")
-    wait_until_excluded(cluster, 2)
-    count = increment_counter(cluster)
-    cluster.reboot_nodes("b")
-    damage_witness(cluster.directory / "data-b1")
-    cluster.start_nodes("b")
-    wait_until(lambda: cluster.get_shard().get("needs_forced_recovery"), "the shard waits")
-    time.sleep(2)  # This is several election timeouts.
-    assert cluster.get_shard()["primary"] is None
-    cluster.start_nodes("c")
-    assert increment_counter(cluster) == count + 1
-    cluster.wait_until_healthy()
-
-
-def test_stale_witness_of_intact_member_loses_no_write(cluster, tmp_path):
-    cluster.kill_nodes("log-c1")
-    wait_until_excluded(cluster, 2)
-    shutil.copytree(cluster.directory / "data-b1", tmp_path / "stale")
-    cluster.kill_nodes("log-a1")
-    cluster.start_nodes("log-c1")
-    count = increment_counter(cluster)
-    cluster.kill_nodes("a", "c")
-    cluster.reboot_nodes("b")
-    shutil.copytree(tmp_path / "stale", cluster.directory / "data-b1", dirs_exist_ok=True)
+def test_nodes_serve_with_unusable_witness_files(cluster, damage_witness):
+    wait_for_witnesses(cluster)
+    cluster.kill_nodes(*SITES)
+    for name in ("data-a1", "data-b1"):
+        damage_witness(cluster.directory / name)
     cluster.start_nodes("a", "b")
-    time.sleep(3)  # Sites a and b may elect a primary, or wait.
-    cluster.start_nodes("c")
-    assert increment_counter(cluster) == count + 1
+    assert increment_counter(cluster) == 2
+    cluster.reboot_nodes("data-a1", "data-b1")
+    cluster.start_nodes(*SITES)
+    assert increment_counter(cluster) == 3
 
 
-def test_member_reverted_together_with_its_witness_loses_writes_and_reports_them(cluster, tmp_path):
+def test_member_reverted_to_state_of_its_witness_loses_writes_and_reports_them(cluster, tmp_path):
     """This is the limit that the guarantees state as an assumption."""
-    increment_counter(cluster)
-    cluster.kill_nodes("log-c1")
-    wait_until_excluded(cluster, 2)
-    shutil.copytree(cluster.directory / "data-b1", tmp_path / "witness")
-    image = MachineImage(cluster, "log-b1", tmp_path / "image")
-    cluster.kill_nodes("data-a1", "log-a1")
-    cluster.start_nodes("log-c1")
+    wait_for_witnesses(cluster)
+    mappings = Path(f"/proc/{cluster.get_node('log-b1')['pid']}/maps").read_text()
+    proof_path = Path(re.findall(r"/dev/shm/keelkv-restart-proof\S+", mappings)[0])
+    directory = cluster.directory / "log-b1"
+    cluster.kill_nodes("a", "b")
+    proof = proof_path.read_bytes()
+    shutil.copytree(directory, tmp_path / "image")
+    cluster.start_nodes("log-b1")
     assert increment_counter(cluster) == 2
     time.sleep(1)  # Log-c1 stores that the write has committed.
-    cluster.kill_nodes("c")
-    cluster.reboot_nodes("b")
-    image.restore_disk()
-    shutil.copytree(tmp_path / "witness", cluster.directory / "data-b1", dirs_exist_ok=True)
+    cluster.kill_nodes("b", "c")
+    shutil.rmtree(directory)
+    shutil.move(tmp_path / "image", directory)
+    proof_path.write_bytes(proof)
     cluster.start_nodes("a", "b")
     assert increment_counter(cluster) == 2
     cluster.start_nodes("c")

@@ -19,7 +19,6 @@ EARLY_VOTE = (
 EXCLUSION = f"MAX_LENGTH=2 {ONE_LOSS} EXCLUDABLE_MEMBERS=1"
 EXCLUSION_WITH_LEASES = f"{EXCLUSION} EPOCHS=2 ORDERED_EPOCHS=1 WRITING_EPOCHS=1 LEASES"
 EXCLUSION_WITH_BYPASS = f"{EXCLUSION} EPOCHS=3 ORDERED_EPOCHS=2 WRITING_EPOCHS=0"
-BYPASS_WITH_WITNESS = f"{EXCLUSION_WITH_BYPASS} WITNESS"
 STALE_EXCLUSION = f"{EXCLUSION} EPOCHS=4 ORDERED_EPOCHS=3 WRITING_EPOCHS=0 STALE_EXCLUSIONS"
 OFFER_WITH_REBOOT = f"{EARLY_VOTE} OFFERING_EPOCH=1"
 OFFER_WITH_READS = f"{TWO_EPOCHS} REBOOTS=0 DATA_LOSSES=0 OFFERING_EPOCH=1"
@@ -29,7 +28,7 @@ OFFER_WITH_EXCLUSION = (
 )
 FOUR_EPOCHS = "EPOCHS=4 ORDERED_EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=0 DATA_LOSSES=0"
 OVERLAPPING_ELECTIONS = "EPOCHS=3 ORDERED_EPOCHS=1 MAX_LENGTH=3 WRITING_EPOCHS=0"
-ONE_REVERT = "COPIES=2 RECORDS=1 TICKS=1 FAULTS=3"
+ONE_REVERT = "RECORDS=1 TICKS=1 FAULTS=3"
 
 
 def run_spin(definitions, directory, model_path=MODEL_PATH):
@@ -69,7 +68,6 @@ def assert_search_found_no_error(report):
                 "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=1 DATA_LOSSES=2",
                 "EPOCHS=4 MAX_LENGTH=4 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=0",
                 STALE_EXCLUSION,
-                BYPASS_WITH_WITNESS,
                 OFFER_WITH_EXCLUSION,
                 f"{FOUR_EPOCHS} OFFERING_EPOCH=1",
                 f"{FOUR_EPOCHS} OFFERING_EPOCH=3",
@@ -117,12 +115,6 @@ def test_deliberate_bug_violates_an_assertion(bug, tmp_path):
         f"BUG_READ_BEFORE_OFFERED_RECORD {OFFER_WITH_READS}",
         f"BUG_RELEASE_ON_STORED_POSITION {FOUR_EPOCHS} OFFERING_EPOCH=1",
         f"BUG_OFFER_BEFORE_EPOCH_COMMIT {FOUR_EPOCHS} OFFERING_EPOCH=3",
-        pytest.param(
-            f"BUG_BYPASS_BEFORE_WITNESS_SYNC {BYPASS_WITH_WITNESS}", marks=pytest.mark.soak
-        ),
-        f"BUG_FORGET_BYPASS_FOR_EARLIER_SESSIONS {BYPASS_WITH_WITNESS}",
-        f"BUG_TRUST_WITNESS_OF_DAMAGED_MEMBER {BYPASS_WITH_WITNESS}",
-        f"REVERT_WITH_WITNESS {BYPASS_WITH_WITNESS}",
         pytest.param(
             f"BUG_VOTE_WITHOUT_OFFERED_RECORDS {OFFER_WITH_REBOOT}", marks=pytest.mark.soak
         ),
@@ -183,7 +175,8 @@ def test_deliberate_move_bug_violates_an_assertion(bug, tmp_path):
 @pytest.mark.parametrize(
     "definitions",
     [
-        ONE_REVERT,
+        f"{ONE_REVERT} COPIES=2",
+        f"{ONE_REVERT} COPIES=2 SHARED_MACHINE",
         pytest.param("COPIES=1 RECORDS=2 TICKS=2 FAULTS=4", marks=pytest.mark.soak),
     ],
 )
@@ -196,5 +189,9 @@ def test_covered_revert_loses_no_commit(definitions, tmp_path):
     [*sorted(set(re.findall(r"BUG_\w+", REVERT_MODEL_PATH.read_text()))), "COVER_EVERY_REVERT"],
 )
 def test_deliberate_revert_bug_loses_a_commit(bug, tmp_path):
-    report = run_spin(f"{ONE_REVERT} {bug}", tmp_path, REVERT_MODEL_PATH)
+    layout = {
+        "BUG_CONFIRM_CLOCK_WITHIN_SITE": "COPIES=2 SHARED_MACHINE",
+        "BUG_IGNORE_COMMIT_EVIDENCE": "COPIES=2",
+    }.get(bug, "COPIES=1")
+    report = run_spin(f"{ONE_REVERT} {layout} {bug}", tmp_path, REVERT_MODEL_PATH)
     assert "pan:1: assertion violated" in report, report

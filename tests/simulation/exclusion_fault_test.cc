@@ -33,41 +33,6 @@ class UnreachableSiteFaults {
     (this->*kFaults[scheduler_.draw_index(kFaults.size())])();
   }
 
-  // Reboots a site together with its tie-breaker, often after a bypass. Either the witness is stale
-  // or the member is rolled back, but not both.
-  void inject_witness_fault(bool has_stale_witnesses) {
-    const std::size_t excluded_index = unreachable_index_;
-    const std::size_t bypassed_index = draw_other_site();
-    const std::size_t index = log::kMemberCount - excluded_index - bypassed_index;
-    SimulatedDataNode& node = cluster_.get_data_node(index);
-    const log::SimulatedFileSystem witness_disk = node.get_disk();
-    const log::SimulatedFileSystem log_disk = cluster_.get_log_node(index).copy_disk();
-    if (scheduler_.draw_chance(0.3)) node.stall_disk_for(scheduler_.draw_duration({}, 5s));
-    if (scheduler_.draw_chance(0.3)) node.get_disk().fail_after(scheduler_.draw_index(12));
-    if (scheduler_.draw_chance(0.7)) {
-      switch_unreachable_site(bypassed_index);
-      if (scheduler_.draw_chance(0.3)) restart_data_node_of_site(index);
-      scheduler_.run_until(scheduler_.draw_duration(200ms, 3s));
-      switch_unreachable_site(excluded_index);
-    }
-    node.lose_power();
-    node.get_disk().clear_failure();
-    if (has_stale_witnesses) node.get_disk() = witness_disk;
-    if (scheduler_.draw_chance(0.1)) node.wipe_witness();
-    SimulatedLogNode& member = cluster_.get_log_node(index);
-    if (cluster_.are_all_members_voting() && scheduler_.draw_chance(0.7))
-      has_stale_witnesses ? member.wipe_disk() : member.restore_disk(log_disk);
-    reboot_node(member);
-    node.start(cluster_.get_application());
-    scheduler_.run_until(scheduler_.draw_duration(1s, 4s));
-    // All three members repair what the fault has left.
-    set_site_unreachable(false);
-    scheduler_.run_until(10s, [this] { return cluster_.are_all_members_voting(); });
-    scheduler_.run_until(1s);
-    unreachable_index_ = draw_other_site();
-    set_site_unreachable(true);
-  }
-
   void set_site_unreachable(bool is_unreachable) {
     cluster_.set_site_isolated(cluster_.get_log_node(unreachable_index_).get_address().site,
                                is_unreachable);
@@ -76,12 +41,6 @@ class UnreachableSiteFaults {
  private:
   std::size_t draw_other_site() {
     return (unreachable_index_ + 1 + scheduler_.draw_index(2)) % log::kMemberCount;
-  }
-
-  void switch_unreachable_site(std::size_t index) {
-    set_site_unreachable(false);
-    unreachable_index_ = index;
-    set_site_unreachable(true);
   }
 
   // Returns the index of a log node outside the unreachable site.
@@ -105,11 +64,15 @@ class UnreachableSiteFaults {
   // disk.
   void bypass_member() {
     const std::size_t excluded_index = unreachable_index_;
-    switch_unreachable_site(draw_other_site());
+    set_site_unreachable(false);
+    unreachable_index_ = draw_other_site();
     const std::size_t third_index = log::kMemberCount - excluded_index - unreachable_index_;
+    set_site_unreachable(true);
     scheduler_.run_until(scheduler_.draw_duration(200ms, 2s));
     if (scheduler_.draw_chance(0.5)) restart_data_node_of_site(third_index);
-    switch_unreachable_site(excluded_index);
+    set_site_unreachable(false);
+    unreachable_index_ = excluded_index;
+    set_site_unreachable(true);
     lose_disk_of_node(third_index);
   }
 
@@ -207,38 +170,6 @@ TEST(UnreachableSiteFaults, ReleasedRecordsCommit) {
 
 TEST(UnreachableSiteFaults, HistoryIsConsistentAndRecovers) {
   expect_seeds_pass({.first = 0, .count = 40}, run_with_unreachable_site);
-}
-
-RunResult run_with_witness_faults(std::uint64_t seed) {
-  for (const char* bug : {"bug_ignore_commit_evidence", "bug_forget_witnessed_commit"})
-    InjectionScope::get_current().enable_bug(bug);
-  Cluster cluster(seed, {.client = {.lease_duration = 100ms}});
-  Scheduler& scheduler = cluster.get_scheduler();
-  RecordApplication application(cluster, {.mean_write_interval = 20ms});
-  cluster.start(application);
-  scheduler.run_until(200ms);
-  cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
-  UnreachableSiteFaults faults(cluster);
-  for (int count = 0; count < 5; ++count) {
-    scheduler.run_until(scheduler.draw_duration(1s, 3s));
-    faults.inject_witness_fault(/*has_stale_witnesses=*/seed % 2 == 0);
-  }
-  faults.set_site_unreachable(false);
-  check_recovery(cluster);
-  cluster.stop();
-  return {scheduler.get_violation(), scheduler.get_event_count()};
-}
-
-TEST(WitnessFaults, SiteRebootLosesNoCommit) {
-  expect_seeds_pass({.first = 0, .count = 30}, run_with_witness_faults);
-}
-
-TEST(WitnessFaults, BypassBugsAreFound) {
-  for (const char* bug :
-       {"bug_bypass_before_witness_sync", "bug_forget_bypass_for_earlier_sessions",
-        "bug_ignore_witness_write_error", "bug_trust_witness_of_damaged_member"}) {
-    expect_bug_is_found(bug, 1000, run_with_witness_faults);
-  }
 }
 
 class QuorumBugs : public testing::TestWithParam<const char*> {};

@@ -106,6 +106,31 @@ RunResult run_gateway_behind_trimmed_log(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
+// The primary crashes, and no copy can replace it, so the gateway of site a has no stream.
+RunResult run_gateway_without_stream(std::uint64_t seed) {
+  Cluster cluster(seed, {});
+  Scheduler& scheduler = cluster.get_scheduler();
+  ShardApplication application(cluster);
+  application.enable_command_workload();
+  application.enable_gateways();
+  cluster.start(application);
+  NodeApplication& copy = cluster.get_data_node(0).get_application();
+  scheduler.run_until(1s);
+  copy.start_handover(0, cluster.get_data_node(1).get_name());
+  scheduler.run_until(1s);
+  copy.get_session(0).pause_feed();
+  for (const std::size_t index : {1, 2}) cluster.get_data_node(index).kill();
+  scheduler.run_until(1s);
+  const Lsn next_lsn = copy.get_session(0).get_commit_lsn() + 1;
+  const auto delays_trim = [next_lsn](const auto& node) {
+    return node->get_service()->has_reader_before(0, next_lsn);
+  };
+  if (std::ranges::none_of(cluster.get_log_nodes(), delays_trim))
+    scheduler.report_violation("no member would delay a trim for the gateway");
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
 // Each primary's replies are lost until it hands over, sometimes before it has opened a stream.
 RunResult run_handovers_with_lost_replies(std::uint64_t seed) {
   Cluster cluster(seed, {});
@@ -151,6 +176,10 @@ TEST(ForwardingFaults, GatewayThatSkipsRecordsResendsNothing) {
   expect_seeds_pass({.first = 0, .count = 5}, run_gateway_behind_trimmed_log);
 }
 
+TEST(ForwardingFaults, GatewayWithoutStreamDelaysTrims) {
+  expect_seeds_pass({.first = 0, .count = 3}, run_gateway_without_stream);
+}
+
 TEST(ForwardingFaults, LostRepliesAreRecoveredInOrder) {
   expect_seeds_pass({.first = 0, .count = 10}, run_handovers_with_lost_replies);
 }
@@ -180,6 +209,7 @@ constexpr Bug kBugs[] = {
     {"bug_skip_final_replies", run_handovers_with_lost_replies},
     {"bug_keep_unopened_local_stream", run_handovers_with_lost_replies},
     {"bug_omit_unlogged_replies", run_failures_of_other_sites},
+    {"bug_end_trim_delay_with_stream", run_gateway_without_stream},
     {"bug_ignore_log_gap", run_gateway_behind_trimmed_log},
 };
 

@@ -9,11 +9,7 @@ struct SimulatedDataNode::Process {
       : worker(node.scheduler_, node.clock_),
         keeper_thread(node.scheduler_, node.clock_),
         witness_thread(node.scheduler_, node.clock_),
-        witness_store(options.node_name, *node.witness_memory_, &node.disk_,
-                      [this, &node] {
-                        witness_thread.schedule(node.witness_write_duration,
-                                                [this] { witness_store.write_file(); });
-                      }),
+        witness_store(options.node_name, *node.witness_memory_, &node.disk_),
         worker_environment(node.network_, worker, {options.node_name, options.site}),
         keeper_environment(node.network_, keeper_thread, {options.node_name, options.site}),
         keeper({std::min(node.min_lease_duration, options.lease_duration), options.lease_duration},
@@ -97,10 +93,6 @@ void SimulatedDataNode::wipe_witness() {
   kill();
   disk_ = log::SimulatedFileSystem(index_);
   witness_memory_ = std::make_unique<log::WitnessMemory>();
-}
-
-void SimulatedDataNode::stall_disk_for(Duration duration) {
-  if (is_running()) process_->witness_thread.pause_for(duration);
 }
 
 void SimulatedDataNode::pause_for(Duration duration) {

@@ -50,9 +50,7 @@ class SimulatedDataNode {
   log::SimulatedFileSystem& get_disk() { return disk_; }
   // Stops the node, and erases the witness in shared memory and on disk.
   void wipe_witness();
-  void stall_disk_for(Duration duration);
 
-  Duration witness_write_duration = 500us;  // It applies to the writes on request.
   // start() reads these.
   bool has_witness = true;
   std::vector<log::NodeAddress> log_nodes;

@@ -84,6 +84,27 @@ TEST_P(WitnessOfRevert, MemberWhoseClockHasMissedTimeNeedsThirdMember) {
   stop_witnesses();
   commit_and_revert_member(5s);
   get_log_node(kSiteB).get_clock().jump_by(-5s);
+  run_for(100s);  // A drift of 10% would explain the difference by then.
+  start_holder_last();
+}
+
+// The stopped data-b1 stands for its image.
+TEST_P(WitnessOfRevert, RevertedSiteDoesNotConfirmItsOwnClock) {
+  start_with_bug("bug_confirm_clock_within_site");
+  stop_witnesses();
+  get_data_node(kSiteA).wipe_witness();
+  cluster_->set_site_isolated("a", true);
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  // The restart leaves no connection on which the partition could only delay the commits.
+  get_data_node(kSiteC).kill();
+  get_data_node(kSiteC).start(*application_);
+  run_for(5s);
+  get_data_node(kSiteC).kill();
+  get_log_node(kSiteC).kill();
+  get_log_node(kSiteB).restore_machine(image);
+  get_log_node(kSiteB).get_clock().jump_by(-5s);
+  get_data_node(kSiteB).get_clock().jump_by(-5s);
+  cluster_->set_site_isolated("a", false);
   run_for(100ms);
   start_holder_last();
 }
@@ -137,141 +158,6 @@ TEST_F(LogScenario, FirstTwoSitesRecoverAfterSitesAreKilledInTurn) {
   for (const std::size_t index : {kSiteA, kSiteB}) start_site(*cluster_, index);
   EXPECT_TRUE(commits_within(3s));
   start_site(*cluster_, kSiteC);
-}
-
-TEST_F(LogScenario, SiteRebootsRepeatedlyWhileAnotherIsDown) {
-  start();
-  get_log_node(kSiteC).kill();
-  get_data_node(kSiteC).kill();
-  for (const std::size_t index : {kSiteB, kSiteA, kSiteB}) {
-    run_for(2s);
-    // The first reboot ends before an election can name the new session.
-    for (int count = 0; count < 2; ++count) {
-      get_log_node(index).lose_power();
-      get_data_node(index).lose_power();
-      run_for(2s);
-      start_site(*cluster_, index);
-      run_for(100ms);
-    }
-    EXPECT_TRUE(commits_within(3s)) << index;
-  }
-  start_site(*cluster_, kSiteC);
-}
-
-// In each scenario, log-a1 is excluded, and data-b1 later bypasses log-c1 with it.
-class WitnessOfBypass : public MutatedLogScenario {
- protected:
-  void exclude_member_a() {
-    // Evidence of later commits would block the last election as well.
-    scope_.enable_bug("bug_ignore_commit_evidence");
-    scope_.enable_bug("bug_forget_witnessed_commit");
-    get_log_node(kSiteA).kill();
-    run_for(2s);
-    log_disk_ = get_log_node(kSiteB).copy_disk();
-  }
-
-  void stop_member_c() {
-    get_log_node(kSiteC).kill();
-    // This stands for copies that have observed log-c1 throughout.
-    scope_.enable_bug("bug_trust_unobserved_restart");
-  }
-
-  void attempt_bypass() {
-    get_log_node(kSiteA).start();
-    run_for(4s);
-  }
-
-  void reboot_site_b_without_member_a() {
-    get_log_node(kSiteA).kill();
-    get_data_node(kSiteB).lose_power();
-    get_log_node(kSiteB).lose_power();
-  }
-
-  void offer_member_c_as_sole_source() {
-    for (const std::size_t index : {kSiteB, kSiteC}) start_site(*cluster_, index);
-    run_for(5s);
-    get_log_node(kSiteA).start();
-  }
-
-  void roll_back_member_b() {
-    reboot_site_b_without_member_a();
-    get_log_node(kSiteB).restore_disk(log_disk_);
-    offer_member_c_as_sole_source();
-  }
-
-  log::SimulatedFileSystem log_disk_;
-};
-
-TEST_P(WitnessOfBypass, BypassWaitsForStalledDisk) {
-  start_with_bug("bug_bypass_before_witness_sync");
-  exclude_member_a();
-  stop_member_c();
-  get_data_node(kSiteB).stall_disk_for(1min);
-  attempt_bypass();
-  roll_back_member_b();
-}
-
-TEST_P(WitnessOfBypass, BypassWaitsWhileOlderFileCannotBeRemoved) {
-  start_with_bug("bug_ignore_witness_write_error");
-  exclude_member_a();
-  stop_member_c();
-  get_data_node(kSiteB).get_disk().fail_after(0);
-  attempt_bypass();
-  get_data_node(kSiteB).kill();
-  get_data_node(kSiteB).get_disk().clear_failure();
-  roll_back_member_b();
-}
-
-TEST_P(WitnessOfBypass, BypassByLaterSessionCounts) {
-  start_with_bug("bug_forget_bypass_for_earlier_sessions");
-  exclude_member_a();
-  stop_member_c();
-  get_data_node(kSiteB).kill();
-  get_data_node(kSiteB).start(*application_);
-  attempt_bypass();
-  roll_back_member_b();
-}
-
-TEST_P(WitnessOfBypass, StaleFileDoesNotVouchForWipedMember) {
-  start_with_bug("bug_trust_witness_of_damaged_member");
-  exclude_member_a();
-  const log::SimulatedFileSystem witness_disk = get_data_node(kSiteB).get_disk();
-  stop_member_c();
-  attempt_bypass();
-  reboot_site_b_without_member_a();
-  get_data_node(kSiteB).get_disk() = witness_disk;
-  get_log_node(kSiteB).wipe_disk();
-  offer_member_c_as_sole_source();
-}
-
-TEST_P(WitnessOfBypass, BypassByPreviousReleaseLeavesNoStaleFile) {
-  start_with_bug("bug_store_witness_before_finalization");
-  SimulatedDataNode& node = get_data_node(kSiteB);
-  node.wipe_witness();
-  node.set_cluster_version(ClusterVersion::k3);
-  node.start(*application_);
-  exclude_member_a();
-  stop_member_c();
-  node.kill();
-  node.has_witness = false;
-  node.start(*application_);
-  attempt_bypass();
-  node.has_witness = true;
-  roll_back_member_b();
-}
-
-INSTANTIATE_TEST_SUITE_P(, WitnessOfBypass, testing::Bool(), WitnessOfBypass::get_run_name);
-
-using WitnessOnFullDisk = WitnessOfBypass;
-
-TEST_F(WitnessOnFullDisk, BypassRemovesFileAndProceeds) {
-  start();
-  exclude_member_a();
-  stop_member_c();
-  get_data_node(kSiteB).get_disk().set_capacity(0);
-  get_log_node(kSiteA).start();
-  EXPECT_TRUE(commits_within(3s));
-  roll_back_member_b();
 }
 
 // Log-b1 is reverted to before commits with log-c1, in one of the ways that the guarantees cover.

@@ -6,22 +6,13 @@
 
 #include "log/client/client_context.h"
 #include "log/client/election.h"
-#include "log/client/witness.h"
 
 namespace keelkv::log {
 
 class Candidacy {
  public:
-  // The owner calls decide_outcome() this often while is_awaiting_sync().
-  static constexpr Duration kSyncCheckInterval = 1ms;
-
-  Candidacy(ClientContext& context, ShardId shard_id, Witness& witness, Election election,
-            MonotonicTime now)
-      : context_(context),
-        shard_id_(shard_id),
-        witness_(witness),
-        election_(std::move(election)),
-        start_time_(now) {
+  Candidacy(ClientContext& context, ShardId shard_id, Election election, MonotonicTime now)
+      : context_(context), shard_id_(shard_id), election_(std::move(election)), start_time_(now) {
     for (std::size_t index = 0; index < kParticipantCount; ++index) {
       const NodeAddress* node =
           find_participant(election_.get_prepare().proposed_membership, index);
@@ -47,15 +38,6 @@ class Candidacy {
       election_.record_non_member_result(index, result);
     }
   }
-
-  // Works like Election::get_outcome(), but a bypass is won only once the witness has synced it.
-  Election::Outcome decide_outcome() {
-    const Election::Outcome outcome = election_.get_outcome();
-    is_awaiting_sync_ = outcome == Election::Outcome::kWon &&
-                        !witness_.record_won_election(election_) && !election_.is_forced();
-    return is_awaiting_sync_ ? Election::Outcome::kPending : outcome;
-  }
-  bool is_awaiting_sync() const { return is_awaiting_sync_; }
 
   // A non-member refuses the Prepare, and the refusal carries its status. Call this periodically,
   // because the connections to the non-members are opened only for this election.
@@ -108,9 +90,7 @@ class Candidacy {
 
   ClientContext& context_;
   const ShardId shard_id_;
-  Witness& witness_;
   Election election_;
-  bool is_awaiting_sync_ = false;
   const MonotonicTime start_time_;
   MonotonicTime renewal_time_ = start_time_;
   std::map<std::size_t, ConnectionHandle> connections_;  // The keys are participant indexes.

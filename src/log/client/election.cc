@@ -229,7 +229,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   prepare.proposer = input.proposer;
   if (!election.outvoted_branch_) prepare.exclusion = input.exclusion;
   election.node_name_ = input.node_name;
-  election.sessions_.assign(input.sessions.begin(), input.sessions.end());
+  election.last_bypass_epoch_ = input.last_bypass_epoch;
   election.is_required_ = input.is_required;
   election.was_unobserved_ = input.was_unobserved;
   election.has_missed_time_ = input.has_missed_time;
@@ -444,7 +444,8 @@ bool Election::has_quorum(const Electorate& electorate) const {
     if (is_unverified[index]) membership[index].incarnation = 0;
   }
   if (!has_election_quorum(membership, counted)) {
-    return exclusion && has_sole_source(*exclusion, membership, reports, sessions_);
+    return exclusion &&
+           has_sole_source(*exclusion, membership, reports, prepare_.proposer, last_bypass_epoch_);
   }
   return find_bypass_tie_breaker(membership, reports).value_or(node_name_) == node_name_ ||
          reach_injection_point("bug_bypass_without_tie_breaker");

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "log/client/log_session.h"
-#include "log/client/witness_record.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::log {
@@ -117,7 +116,7 @@ struct ElectionInput {
   std::uint64_t epoch_gap = 0;         // This is the number of epochs to skip.
   std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
   std::string_view node_name;          // This is the proposer's data node.
-  std::span<const TieBreakerSession> sessions;  // See Witness::get_sessions().
+  Epoch last_bypass_epoch = 0;  // This is the last one that the proposer has won with is_bypass().
   // Unless it is a tie, `membership` and `reports` have nothing from its nodes.
   std::optional<RecoveryConflict> conflict;
 };
@@ -200,7 +199,7 @@ class Election {
   Position own_commit_;
   bool is_by_leader_ = false;
   std::string node_name_;
-  std::vector<TieBreakerSession> sessions_;
+  Epoch last_bypass_epoch_ = 0;
   bool may_count_non_voting_member_ = false;
   bool needs_all_non_members_ = false;
   std::vector<NonMember> non_members_;

@@ -23,6 +23,13 @@ void ElectionGuard::handle_live_leader() {
   knows_latest_epoch_ = context_.get_environment().get_time() >= suspicion_end_;
 }
 
+void ElectionGuard::record_won_election(const Election& election) {
+  if (election.depends_on_sole_source()) reach_injection_point("log_sole_source_elected");
+  if (!election.is_bypass()) return;
+  reach_injection_point("log_exclusion_bypassed");
+  last_bypass_epoch_ = election.get_epoch();
+}
+
 void ElectionGuard::record_missing_commit(Position commit) {
   reach_injection_point("log_election_blocked_by_commit");
   loss_.missing = std::max(loss_.missing, commit);
@@ -61,6 +68,7 @@ void ElectionGuard::restrict_election(ElectionInput& input) const {
   input.missing_commit = loss_.missing;
   input.exclusion = find_inherited_exclusion(input.membership, input.reports);
   input.node_name = context_.get_options().node_name;
+  input.last_bypass_epoch = last_bypass_epoch_;
   members_.add_observations(input);
   input.unix_time = context_.get_environment().get_unix_time();
   std::array<bool, kMemberCount> is_connected{};

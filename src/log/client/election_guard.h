@@ -1,5 +1,6 @@
 // Describes what one copy knows that the quorum rules do not: which members may have been reverted
-// together with their memory, and which committed records the members lack.
+// together with their memory, which committed records the members lack, and what it has decided as
+// a tie-breaker.
 #pragma once
 
 #include "log/client/client_context.h"
@@ -15,6 +16,9 @@ class ElectionGuard {
   // Reverting a virtual machine breaks its connections, so a member is suspect after a reconnect.
   void handle_connection_change(ConnectionId connection);
   void handle_live_leader();
+
+  void record_won_election(const Election& election);
+  Epoch get_last_bypass_epoch() const { return last_bypass_epoch_; }
 
   // An election was lost because no promiser had the committed position `commit`.
   void record_missing_commit(Position commit);
@@ -48,6 +52,7 @@ class ElectionGuard {
   // The copy has seen a live leader over its current connections, so it knows the latest epoch.
   bool knows_latest_epoch_ = false;
   CommitLoss loss_;
+  Epoch last_bypass_epoch_ = 0;
 };
 
 }  // namespace keelkv::log

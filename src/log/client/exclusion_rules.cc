@@ -23,27 +23,6 @@ bool holds_every_commit(const Exclusion& exclusion, const Member& member, const 
          commit_epoch > (reach_injection_point("bug_forget_bypass") ? Epoch() : last_bypass_epoch);
 }
 
-// Returns the element of `sessions` that may decide as the tie-breaker of `member`, or null.
-const TieBreakerSession* find_tie_breaker(const Exclusion& exclusion, ProposerId proposer,
-                                          const Member& member, const LogStatus& status,
-                                          std::span<const TieBreakerSession> sessions) {
-  const MemberHealth health = get_member_health(member, &status);
-  const auto session = std::ranges::find(sessions, proposer, &TieBreakerSession::proposer);
-  if (session == sessions.end()) {
-    return health != MemberHealth::kVoting && !sessions.empty() &&
-                   reach_injection_point("bug_trust_restarted_tie_breaker")
-               ? &sessions.front()
-               : nullptr;
-  }
-  // The record of an earlier session may be stale. A bypass that it lacks is then on the member.
-  const bool has_lost_data =
-      health == MemberHealth::kDamaged || status.state.exclusion != exclusion;
-  return session == sessions.begin() || !has_lost_data ||
-                 reach_injection_point("bug_trust_witness_of_damaged_member")
-             ? &*session
-             : nullptr;
-}
-
 }  // namespace
 
 std::optional<Exclusion> find_followed_exclusion(const MemberReports& reports) {
@@ -80,21 +59,20 @@ std::optional<std::string> find_bypass_tie_breaker(const Membership& membership,
 }
 
 bool has_sole_source(const Exclusion& exclusion, const Membership& membership,
-                     const MemberReports& reports, std::span<const TieBreakerSession> sessions) {
+                     const MemberReports& reports, ProposerId proposer, Epoch last_bypass_epoch) {
+  bool has_own_member = false;
+  bool has_source = false;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     if (!is_present(exclusion, membership, reports, index)) continue;
-    const TieBreakerSession* session =
-        find_tie_breaker(exclusion, exclusion.members[index].tie_breaker.proposer,
-                         membership[index], *reports[index], sessions);
-    for (std::size_t source = 0; session != nullptr && source < kMemberCount; ++source) {
-      if (source != index && is_present(exclusion, membership, reports, source) &&
-          holds_every_commit(exclusion, membership[source], *reports[source],
-                             session->last_bypass_epoch)) {
-        return true;
-      }
-    }
+    const bool is_own_member =
+        exclusion.members[index].tie_breaker.proposer == proposer ||
+        (get_member_health(membership[index], reports[index]) != MemberHealth::kVoting &&
+         reach_injection_point("bug_trust_restarted_tie_breaker"));
+    has_own_member |= is_own_member;
+    has_source |= !is_own_member && holds_every_commit(exclusion, membership[index],
+                                                       *reports[index], last_bypass_epoch);
   }
-  return false;
+  return has_own_member && has_source;
 }
 
 }  // namespace keelkv::log

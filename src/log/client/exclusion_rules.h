@@ -23,8 +23,8 @@ std::optional<std::string> find_bypass_tie_breaker(const Membership& membership,
                                                    const MemberReports& reports);
 
 // Returns true if one of `reports` is known to hold every committed record, and the other remaining
-// member of `exclusion` has one of `sessions` as its tie-breaker. The first is the candidate.
+// member of `exclusion` has `proposer` as its tie-breaker.
 bool has_sole_source(const Exclusion& exclusion, const Membership& membership,
-                     const MemberReports& reports, std::span<const TieBreakerSession> sessions);
+                     const MemberReports& reports, ProposerId proposer, Epoch last_bypass_epoch);
 
 }  // namespace keelkv::log

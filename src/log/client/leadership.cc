@@ -25,11 +25,11 @@ Lease::Options make_lease_options(const LogClientOptions& options, ShardId shard
 }  // namespace
 
 Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
-                       Witness& witness, const Election& won_election, MonotonicTime now)
+                       ElectionGuard& guard, const Election& won_election, MonotonicTime now)
     : context_(context),
       shard_id_(shard_id),
       members_(members),
-      witness_(witness),
+      guard_(guard),
       proposer_(won_election.get_prepare().proposer),
       lease_(std::make_shared<Lease>(make_lease_options(context.get_options(), shard_id, proposer_),
                                      now)),
@@ -71,11 +71,7 @@ void Leadership::handle_prepare_result(ConnectionId connection, const PrepareRes
                                        MonotonicTime now) {
   if (!reconfiguration_) return;
   reconfiguration_->handle_prepare_result(connection, result);
-  continue_reconfiguration(now);
-}
-
-void Leadership::continue_reconfiguration(MonotonicTime now) {
-  const Election::Outcome outcome = reconfiguration_->decide_outcome();
+  const Election::Outcome outcome = reconfiguration_->get_election().get_outcome();
   if (outcome == Election::Outcome::kPending) return;
   if (outcome == Election::Outcome::kWon) finish_reconfiguration(now);
   if (reconfiguration_->get_election().get_conflicting_non_member()) failure_ = "its log has moved";
@@ -89,8 +85,6 @@ void Leadership::continue_reconfiguration(MonotonicTime now) {
 }
 
 MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
-  if (reconfiguration_ && reconfiguration_->is_awaiting_sync()) [[unlikely]]
-    continue_reconfiguration(now);
   if (now >= next_check_time_) [[unlikely]] {
     next_check_time_ = get_next_tick(now, kCheckInterval);
     lease_->record_worker_progress(now);
@@ -100,8 +94,6 @@ MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
     if (replicator_ && failure_.empty()) check_members(now, is_serving);
   }
   MonotonicTime deadline = next_check_time_;
-  if (reconfiguration_ && reconfiguration_->is_awaiting_sync()) [[unlikely]]
-    deadline = std::min(deadline, now + Candidacy::kSyncCheckInterval);
   // Members that have promised the raised epoch would reject the appends.
   if (replicator_ && !reconfiguration_) deadline = std::min(deadline, replicator_->poll(now));
   return std::min(deadline, read_confirmer_.poll(now));
@@ -239,6 +231,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   input.reports = get_reports(input.membership);
   input.predecessor_reports = members_.get_predecessor_reports(input.membership);
   input.node_name = context_.get_options().node_name;
+  input.last_bypass_epoch = guard_.get_last_bypass_epoch();
   members_.add_observations(input);
   std::optional<Election> election;
   if (is_move_ready) {
@@ -263,7 +256,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   }
   if (!election) return;
   last_used_epoch_ = election->get_epoch();
-  reconfiguration_.emplace(context_, shard_id_, witness_, *std::move(election), now);
+  reconfiguration_.emplace(context_, shard_id_, *std::move(election), now);
 }
 
 // Advances a member move. Returns whether the incoming node is ready to take over.
@@ -331,6 +324,7 @@ void Leadership::finish_reconfiguration(MonotonicTime now) {
   }
   connections_ = std::move(connections);
   exclusion_ = election.get_prepare().exclusion;
+  guard_.record_won_election(election);
   members_.record_won_election(reconfiguration_->get_start_time());
   restart_lease(election.get_epoch());
   replicator_->start_epoch(election.get_epoch(), membership_, exclusion_, now);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "log/client/candidacy.h"
+#include "log/client/election_guard.h"
 #include "log/client/exclusion_policy.h"
 #include "log/client/member_tracker.h"
 #include "log/client/read_confirmer.h"
@@ -19,7 +20,7 @@ namespace keelkv::log {
 class Leadership {
  public:
   // Starts to renew the lease. The epoch starts once the adopted log is complete.
-  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members, Witness& witness,
+  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members, ElectionGuard& guard,
              const Election& won_election, MonotonicTime now);
   ~Leadership();
 
@@ -57,13 +58,12 @@ class Leadership {
   void start_reconfiguration(bool needs_reconfiguration, bool is_move_ready, MonotonicTime now);
   bool update_move();
   bool delete_former_copy(const NodeAddress& node);
-  void continue_reconfiguration(MonotonicTime now);
   void finish_reconfiguration(MonotonicTime now);
 
   ClientContext& context_;
   const ShardId shard_id_;
   MemberTracker& members_;
-  Witness& witness_;
+  ElectionGuard& guard_;
   const ProposerId proposer_;
   std::shared_ptr<Lease> lease_;
   ReadConfirmer read_confirmer_;

@@ -227,7 +227,7 @@ void MemberTracker::update_witness() {
   std::vector<WitnessedMember> members;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     const Peer& peer = get_peer((*membership_)[index]);
-    members.push_back({peer.node.name, peer.sync_mark, peer.earlier_observation});
+    members.push_back({peer.node.name, peer.sync_mark});
     if (!was_unobserved[index] || reach_injection_point("bug_witness_unobserved_member"))
       members.back().observation = {peer.reading, peer.reading_arrival_time};
     if (has_unobserved_records) members.back().observation.reset();
@@ -359,7 +359,6 @@ void MemberTracker::add_observations(ElectionInput& input) const {
   if (!is_complete) input.was_unobserved.fill(true);
   input.unobserved_ends = get_unobserved_ends();
   input.conflict = conflict_;
-  input.sessions = witness_.get_sessions();
   input.has_missed_time = find_members_with_missed_time(
       !is_complete && !reach_injection_point("bug_trust_verification_before_clock_check"));
 }
@@ -619,12 +618,22 @@ MemberPositions MemberTracker::get_unobserved_ends() const {
   return ends;
 }
 
+// A member in this site may have been reverted together with this machine, and then agrees with its
+// clock. Another site's member therefore has to confirm that clock first.
 void MemberTracker::resume_observations() {
+  const auto has_answered = [](const Peer& peer) {
+    return peer.earlier_observation && peer.status && peer.reading.incarnation != 0 &&
+           peer.reading.request_time >= peer.connection_time;
+  };
+  for (const Peer& peer : peers_) {
+    is_earlier_clock_confirmed_ |=
+        has_answered(peer) &&
+        (peer.node.site != context_.get_options().site ||
+         reach_injection_point("bug_confirm_clock_within_site")) &&
+        have_clocks_agreed(*peer.earlier_observation, {peer.reading, peer.reading_arrival_time});
+  }
   for (Peer& peer : peers_) {
-    if (!peer.earlier_observation || !peer.status || peer.reading.incarnation == 0 ||
-        peer.reading.request_time < peer.connection_time) {
-      continue;
-    }
+    if (!is_earlier_clock_confirmed_ || !has_answered(peer)) continue;
     const Observation earlier = *std::exchange(peer.earlier_observation, std::nullopt);
     if (!has_observed_stop(earlier, *peer.status, {peer.reading, peer.reading_arrival_time}))
       continue;

@@ -145,7 +145,7 @@ class MemberTracker {
   // leader last sent them its time. Their machines may have resumed from a memory image.
   MemberFlags find_members_with_missed_time(bool includes_verified = false) const;
   MemberFlags find_unverified_members(const MemberReports& reports) const;
-  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends`, `sessions` and `conflict` of
+  // Sets `was_unobserved`, `has_missed_time`, `unobserved_ends` and `conflict` of
   // `input`.
   void add_observations(ElectionInput& input) const;
 
@@ -211,6 +211,8 @@ class MemberTracker {
   MonotonicTime clock_check_time_ = MonotonicTime::min() + 1ns;
   // At this time, the copy last found that its elapsed-time clock had missed time.
   MonotonicTime resumption_time_ = MonotonicTime::min();
+  // The local clock has missed no time since the earlier session's observations.
+  bool is_earlier_clock_confirmed_ = false;
   bool has_seen_leader_ = false;
   bool has_changed_ = true;
   bool has_due_watch_ = false;

@@ -109,7 +109,6 @@ class QuorumSession final : public LogSession {
   void handle_read_result(ConnectionId connection, const ReadResult& result,
                           std::string_view entries);
   void handle_append_result(ConnectionId connection, const AppendResult& result);
-  void continue_candidacy(MonotonicTime now);
   void continue_adoption(MonotonicTime now);
   void start_serving();
   void become_follower(std::string_view reason, const std::string& successor_name = {});

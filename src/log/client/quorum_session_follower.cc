@@ -191,7 +191,7 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   leaderless_since_ = MonotonicTime::max();
   last_used_epoch_ = election->get_epoch();
   reach_injection_point("log_election_started");
-  candidacy_.emplace(context_, shard_id_, witness_, *std::move(election), now);
+  candidacy_.emplace(context_, shard_id_, *std::move(election), now);
   candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
   if (needs_all_non_members && !candidacy_->get_election().get_non_members().empty()) {
     non_member_deadline_ = std::min(non_member_deadline_, now + kNonMemberTimeout);

@@ -23,12 +23,6 @@ MonotonicTime QuorumSession::poll_proposer(MonotonicTime now) {
     become_follower("the election timed out");
     return now;
   }
-  if (role_ == Role::kCandidate && candidacy_->is_awaiting_sync()) {
-    continue_candidacy(now);
-    if (role_ != Role::kCandidate) return now;
-    candidacy_->renew_promise_leases(now);
-    return now + Candidacy::kSyncCheckInterval;
-  }
   if (!leadership_) return std::min(candidacy_deadline_, candidacy_->renew_promise_leases(now));
 
   report_confirmation(now);
@@ -64,26 +58,22 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
   }
   if (role_ != Role::kCandidate) return;
   candidacy_->handle_prepare_result(connection, result);
-  continue_candidacy(now);
-}
-
-void QuorumSession::continue_candidacy(MonotonicTime now) {
-  const Election::Outcome outcome = candidacy_->decide_outcome();
   const Election& election = candidacy_->get_election();
   if (const auto& non_member = election.get_conflicting_non_member())
     members_.consult_node(*non_member);
-  if (outcome == Election::Outcome::kLost) {
+  if (election.get_outcome() == Election::Outcome::kLost) {
     const std::optional<Position> missing_commit = election.find_missing_commit();
     if (missing_commit) guard_.record_missing_commit(*missing_commit);
     return become_follower(missing_commit ? "the promisers lack committed records"
                                           : "it was refused");
   }
-  if (outcome == Election::Outcome::kPending) return;
+  if (election.get_outcome() == Election::Outcome::kPending) return;
 
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
   role_ = Role::kAdopting;
+  guard_.record_won_election(election);
   members_.record_won_election(candidacy_->get_start_time());
-  leadership_.emplace(context_, shard_id_, members_, witness_, election, now);
+  leadership_.emplace(context_, shard_id_, members_, guard_, election, now);
   continue_adoption(now);
 }
 

@@ -8,20 +8,18 @@
 namespace keelkv::log {
 namespace {
 
-// A leader renews its exclusion for each new session, unless the shard has stopped.
-constexpr std::size_t kMaxSessionCount = 8;
 // A member answers twice a second, and an observation outlasts a silence of one second.
 constexpr Duration kMaxUnobservedRunTime = 2s;
 
 }  // namespace
 
 Witness::Witness(ClientContext& context, ShardId shard_id, ProposerId proposer)
-    : context_(context), store_(context.get_options().witness_store) {
-  if (store_ != nullptr) record_ = store_->find_record(shard_id).value_or(WitnessRecord{});
-  record_.shard_id = shard_id;
-  record_.sessions.insert(record_.sessions.begin(), {proposer});
-  record_.sessions.resize(std::min(record_.sessions.size(), kMaxSessionCount));
-  earlier_members_ = record_.members;
+    : context_(context), proposer_(proposer), store_(context.get_options().witness_store) {
+  const std::optional<WitnessRecord> record =
+      store_ != nullptr ? store_->find_record(shard_id) : std::nullopt;
+  has_earlier_record_ = record.has_value();
+  record_ = record.value_or(WitnessRecord{shard_id});
+  earlier_members_ = std::move(record_.members);
 }
 
 Witness::~Witness() {
@@ -34,7 +32,7 @@ std::optional<WitnessedMember> Witness::take_earlier_member(std::string_view nod
   WitnessedMember member = std::move(*element);
   earlier_members_.erase(element);
   // A member that is reverted twice must not get the same incarnation again.
-  member.sync_mark.nonce = record_.sessions.front().proposer;
+  member.sync_mark.nonce = proposer_;
   if (reach_injection_point("bug_forget_witnessed_sync_mark")) member.sync_mark = {};
   return member;
 }
@@ -56,64 +54,39 @@ void Witness::check_earlier_commit(const MemberReports& reports) {
 }
 
 void Witness::record_members(std::vector<WitnessedMember> members) {
-  record_.members = std::move(members);
-  store_record();
-}
-
-bool Witness::record_won_election(const Election& election) {
-  if (election.depends_on_sole_source()) reach_injection_point("log_sole_source_elected");
-  if (!election.is_bypass()) return true;
-  const Epoch epoch = election.get_epoch();
-  if (record_.sessions.front().last_bypass_epoch != epoch) {
-    reach_injection_point("log_exclusion_bypassed");
-    for (TieBreakerSession& session : record_.sessions) {
-      session.last_bypass_epoch = epoch;
-      if (reach_injection_point("bug_forget_bypass_for_earlier_sessions")) break;
-    }
-    store_record();
-    if (store_ != nullptr) bypass_request_number_ = store_->request_sync();
-  }
-  return store_ == nullptr || store_->is_synced(bypass_request_number_) ||
-         reach_injection_point("bug_bypass_before_witness_sync");
-}
-
-bool Witness::has_own_record() const {
-  return record_.cluster_id == context_.get_cluster_id() && record_.sessions.size() > 1;
-}
-
-void Witness::store_record() {
   // Release 0.4 would run on without updating the record. It cannot return once one exists.
   if (store_ == nullptr ||
-      (!has_own_record() && context_.get_cluster_version() < ClusterVersion::k4 &&
-       !reach_injection_point("bug_store_witness_before_finalization"))) {
+      (!has_own_record() && context_.get_cluster_version() < ClusterVersion::k4)) {
     return;
   }
   if (!has_own_record()) record_.commit = {};
   record_.cluster_id = context_.get_cluster_id();
-  WitnessRecord record = record_;
-  record.commit = std::max(record.commit, applied_);
-  const bool is_first = slot_ == nullptr;
-  slot_ = store_->store_record(record);
-  // An exclusion may name this session at any time.
-  if (is_first && slot_ != nullptr) store_->request_sync();
+  slot_ = store_->store_record({record_.shard_id, record_.cluster_id,
+                                std::max(record_.commit, applied_), std::move(members)});
+}
+
+bool Witness::has_own_record() const {
+  return has_earlier_record_ && record_.cluster_id == context_.get_cluster_id();
+}
+
+bool have_clocks_agreed(const Observation& earlier, const Observation& current) {
+  // Any allowance for drift would grow with the outage, and hide a revert by as much.
+  const Duration node_duration = current.reading.node_time - earlier.reading.node_time;
+  const bool has_missed_time =
+      node_duration > current.arrival_time - earlier.reading.request_time + kMaxMissedTime ||
+      node_duration < current.reading.request_time - earlier.arrival_time - kMaxMissedTime;
+  return earlier.reading.incarnation == current.reading.incarnation &&
+         (!has_missed_time || reach_injection_point("bug_ignore_missed_time_of_witness"));
 }
 
 bool has_observed_stop(const Observation& earlier, const LogStatus& status,
                        const Observation& current) {
-  const ClockReading& reading = earlier.reading;
-  if (reading.incarnation != status.incarnation || status.leader_epoch != 0) return false;
-  const Duration unobserved_time = status.previous_stop_time - reading.node_time;
+  const Duration unobserved_time = status.previous_stop_time - earlier.reading.node_time;
   const bool has_stopped_in_time =
       (unobserved_time >= Duration::zero() && unobserved_time <= kMaxUnobservedRunTime) ||
       reach_injection_point("bug_ignore_stop_time");
-  const bool has_missed_time =
-      current.reading.node_time <= status.previous_stop_time ||
-      has_local_clock_missed_time(reading, current.reading, /*uses_wall_clock=*/false,
-                                  current.arrival_time) ||
-      has_node_clock_missed_time(reading, current.reading,
-                                 current.reading.request_time - earlier.arrival_time);
-  return has_stopped_in_time &&
-         (!has_missed_time || reach_injection_point("bug_ignore_missed_time_of_witness"));
+  return earlier.reading.incarnation == status.incarnation && status.leader_epoch == 0 &&
+         has_stopped_in_time && have_clocks_agreed(earlier, current);
 }
 
 }  // namespace keelkv::log

@@ -2,8 +2,6 @@
 // what the next one will.
 #pragma once
 
-#include <span>
-
 #include "log/client/client_context.h"
 #include "log/client/election.h"
 #include "log/client/witness_store.h"
@@ -36,25 +34,23 @@ class Witness {
 
   void record_members(std::vector<WitnessedMember> members);
 
-  // The first element is this session.
-  std::span<const TieBreakerSession> get_sessions() const { return record_.sessions; }
-  // Returns false while a later session could be unaware that `election` is a bypass. The call may
-  // be repeated.
-  bool record_won_election(const Election& election);
-
  private:
   bool has_own_record() const;
-  void store_record();
 
   ClientContext& context_;
+  const ProposerId proposer_;
   WitnessStore* const store_;  // It may be null.
   // Its `commit` is that of an earlier session, until `applied_` has reached it.
   WitnessRecord record_;
   std::vector<WitnessedMember> earlier_members_;
+  bool has_earlier_record_ = false;
   Position applied_;
   WitnessSlot* slot_ = nullptr;
-  std::uint64_t bypass_request_number_ = 0;
 };
+
+// Returns true if the local and the member's elapsed-time clock have counted the same, within
+// kMaxMissedTime, between the two answers.
+bool have_clocks_agreed(const Observation& earlier, const Observation& current);
 
 // Returns true if the process of a restarted member has ended while `earlier` still observed it,
 // and neither machine has missed time since. `status` and `current` come from the new process.

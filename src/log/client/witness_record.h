@@ -23,21 +23,11 @@ struct WitnessedMember {
   std::optional<Observation> observation;
 };
 
-// One session of the copy, which an exclusion may name as a tie-breaker.
-struct TieBreakerSession {
-  ProposerId proposer = 0;
-  // This is the last epoch that this or a later session has won with Election::is_bypass().
-  Epoch last_bypass_epoch = 0;
-
-  bool operator==(const TieBreakerSession&) const = default;
-};
-
 struct WitnessRecord {
   ShardId shard_id = 0;
   std::string cluster_id;
   Position commit;  // This is the last position that the copy has applied.
   std::vector<WitnessedMember> members;
-  std::vector<TieBreakerSession> sessions;  // The latest one is first.
 };
 
 struct WitnessFile {

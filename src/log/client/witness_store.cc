@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "base/injection.h"
 #include "base/logging.h"
 #include "base/protobuf.h"
 
@@ -41,12 +40,8 @@ std::optional<WitnessRecord> read_slot(const WitnessSlot& slot) {
 
 }  // namespace
 
-WitnessStore::WitnessStore(std::string node_name, WitnessMemory& memory, FileSystem* file_system,
-                           std::function<void()> request_write)
-    : node_name_(std::move(node_name)),
-      memory_(memory),
-      file_system_(file_system),
-      request_write_(std::move(request_write)) {
+WitnessStore::WitnessStore(std::string node_name, WitnessMemory& memory, FileSystem* file_system)
+    : node_name_(std::move(node_name)), memory_(memory), file_system_(file_system) {
   const WitnessFile file = read_file().value_or(WitnessFile{});
   const bool is_memory_current = memory_.file_sequence >= file.sequence;
   for (WitnessSlot& slot : memory_.slots) {
@@ -83,18 +78,9 @@ void WitnessStore::release_record(ShardId shard_id) {
     entry->second.is_in_use = false;
 }
 
-std::uint64_t WitnessStore::request_sync() {
-  std::unique_lock lock(mutex_);
-  const std::uint64_t request_number = ++requested_number_;
-  lock.unlock();
-  request_write_();
-  return request_number;
-}
-
 void WitnessStore::write_file() {
   WitnessFile file{node_name_};
   std::unique_lock lock(mutex_);
-  const std::uint64_t request_number = requested_number_;
   for (const auto& [shard_id, entry] : entries_)
     file.records.emplace_back(entry.record).commit = entry.slot->load_commit();
   lock.unlock();
@@ -108,15 +94,11 @@ void WitnessStore::write_file() {
     const std::string body = ProtobufCodec<WitnessFile>::encode(file);
     const Status status = write_copies(make_file_header(body) + body);
     if (!std::exchange(has_write_failed_, !status) && !status) {
-      log_warning("cannot write the witness, so a reboot will erase it: {}",
+      log_warning("cannot write the witness, so a reboot will lose its changes: {}",
                   status.error().message);
     }
     written_bytes_ = status ? std::move(bytes) : std::string();
-    // An older file would deny a bypass, which a missing one does not.
-    if (!status && !remove_copies() && !reach_injection_point("bug_ignore_witness_write_error"))
-      return;
   }
-  synced_number_ = request_number;
 }
 
 std::optional<WitnessFile> WitnessStore::read_file() {
@@ -124,7 +106,6 @@ std::optional<WitnessFile> WitnessStore::read_file() {
   for (const char* name : kFileNames) {
     Result<WitnessFile> file = read_copy(*file_system_, name);
     if (!file && file.error().code == ErrorCode::kNotFound) continue;
-    may_have_file_ = true;
     if (file && file->node_name == node_name_) return *std::move(file);
     log_warning(
         "ignoring the file {}: {}", name,
@@ -170,19 +151,10 @@ Status WitnessStore::write_copies(std::string_view bytes) {
       if (file) KEELKV_RETURN_IF_ERROR(file_system_->sync_directory());
     }
     if (!file) return std::unexpected(file.error());
-    may_have_file_ = true;
     KEELKV_RETURN_IF_ERROR((*file)->write(0, bytes));
     KEELKV_RETURN_IF_ERROR((*file)->truncate(bytes.size()));
     KEELKV_RETURN_IF_ERROR((*file)->sync());
   }
-  return {};
-}
-
-Status WitnessStore::remove_copies() {
-  if (!may_have_file_) return {};
-  for (const char* name : kFileNames) KEELKV_RETURN_IF_ERROR(file_system_->remove_file(name));
-  KEELKV_RETURN_IF_ERROR(file_system_->sync_directory());
-  may_have_file_ = false;
   return {};
 }
 

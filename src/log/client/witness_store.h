@@ -4,7 +4,6 @@
 
 #include <array>
 #include <atomic>
-#include <functional>
 #include <map>
 #include <mutex>
 
@@ -44,9 +43,8 @@ class WitnessStore {
   static constexpr Duration kWriteInterval = 1s;
 
   // Loads the records of earlier processes. `file_system` is null if the node has no usable
-  // directory. `request_write` has write_file() called soon, and must not call it itself.
-  WitnessStore(std::string node_name, WitnessMemory& memory, FileSystem* file_system,
-               std::function<void()> request_write);
+  // directory.
+  WitnessStore(std::string node_name, WitnessMemory& memory, FileSystem* file_system);
 
   std::optional<WitnessRecord> find_record(ShardId shard_id) const;
 
@@ -56,12 +54,7 @@ class WitnessStore {
   // The record stays until its slot is needed.
   void release_record(ShardId shard_id);
 
-  // Returns the argument for is_synced().
-  std::uint64_t request_sync();
-  // Returns true once the disk has no record that is older than the request.
-  bool is_synced(std::uint64_t request_number) const { return synced_number_ >= request_number; }
-
-  // Writes the records if they have changed. Call it every kWriteInterval, and on request.
+  // Writes the records if they have changed. Call it every kWriteInterval.
   void write_file();
 
  private:
@@ -75,21 +68,16 @@ class WitnessStore {
   Entry* place_record(const WitnessRecord& record);
   WitnessSlot* allocate_slot();
   Status write_copies(std::string_view bytes);
-  Status remove_copies();
 
   const std::string node_name_;
   WitnessMemory& memory_;
   FileSystem* const file_system_;
-  const std::function<void()> request_write_;
 
   mutable std::mutex mutex_;
   std::map<ShardId, Entry> entries_;
-  std::uint64_t requested_number_ = 0;
-  std::atomic<std::uint64_t> synced_number_ = 0;
 
   // Only write_file() uses these after the constructor.
   std::string written_bytes_;  // This is the last WitnessFile that was written, without a sequence.
-  bool may_have_file_ = false;
   bool has_write_failed_ = false;
 };
 

@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include <condition_variable>
+
 #include "base/logging.h"
 #include "log/storage/posix_file_system.h"
 
@@ -33,25 +35,17 @@ std::shared_ptr<WitnessMemory> map_memory(const SharedMemoryKey& key,
 WitnessThread::WitnessThread(const SharedMemoryKey& key)
     : file_system_(open_data_directory(key.directory)),
       memory_(map_memory(key, file_system_)),
-      store_(std::string(key.node_name), *memory_, file_system_ ? file_system_->get() : nullptr,
-             [this] { request_write(); }),
+      store_(std::string(key.node_name), *memory_, file_system_ ? file_system_->get() : nullptr),
       thread_([this](const std::stop_token& stop_token) { run_writes(stop_token); }) {}
-
-void WitnessThread::request_write() {
-  const std::scoped_lock lock(mutex_);
-  is_write_requested_ = true;
-  condition_.notify_one();
-}
 
 void WitnessThread::run_writes(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "witness");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
   for (bool is_last = false; !is_last;) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, stop_token, WitnessStore::kWriteInterval,
-                        [this] { return is_write_requested_; });
-    is_write_requested_ = false;
-    is_last = stop_token.stop_requested();
-    lock.unlock();
+    is_last = condition.wait_for(lock, stop_token, WitnessStore::kWriteInterval,
+                                 [&stop_token] { return stop_token.stop_requested(); });
     store_.write_file();
   }
 }

@@ -2,7 +2,6 @@
 // writes the file.
 #pragma once
 
-#include <condition_variable>
 #include <thread>
 
 #include "log/client/witness_store.h"
@@ -18,15 +17,11 @@ class WitnessThread {
   WitnessStore& get_store() { return store_; }
 
  private:
-  void request_write();
   void run_writes(const std::stop_token& stop_token);
 
   const Result<std::unique_ptr<FileSystem>> file_system_;
   const std::shared_ptr<WitnessMemory> memory_;
   WitnessStore store_;
-  std::mutex mutex_;
-  std::condition_variable_any condition_;
-  bool is_write_requested_ = false;
   std::jthread thread_;
 };
 

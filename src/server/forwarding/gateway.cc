@@ -154,7 +154,8 @@ void Gateway::end_stream() {
   is_interrupted_ = has_clients();
   offer_ = {};
   // The outcomes of the requests in flight now come from the log alone.
-  if (!has_clients()) port_.find_shard()->get_log_session().set_gateway(false);
+  if (!has_clients() || reach_injection_point("bug_end_trim_delay_with_stream"))
+    port_.find_shard()->get_log_session().set_gateway(false);
   port_.find_shard()->get_log_session().set_needs_acknowledgements(false);
   wake_room_waiters();
   durability_waiters_.clear();

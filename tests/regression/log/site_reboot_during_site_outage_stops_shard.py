@@ -8,6 +8,8 @@
 from regression.log.two_site_outage import check_shard_serves, reboot_second_site
 from regression.scenario import run_main
 
+KNOWN_ISSUE = "site reboot during site outage stops shard"
+
 
 def main():
     return check_shard_serves(reboot_second_site)

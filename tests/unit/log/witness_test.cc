@@ -15,7 +15,7 @@ class WitnessTest : public testing::Test {
   WitnessTest() { restart_process(); }
 
   void restart_process(const std::string& node_name = "data-a1") {
-    store_.emplace(node_name, *memory_, &disk_, [] {});
+    store_.emplace(node_name, *memory_, &disk_);
   }
 
   void reboot_machine(const std::string& node_name = "data-a1") {
@@ -30,8 +30,7 @@ class WitnessTest : public testing::Test {
     store_->store_record({.shard_id = kShardId,
                           .cluster_id = "own",
                           .commit = commit,
-                          .members = {{"log-a1", {1, 2, 3}, Observation{}}},
-                          .sessions = {{1}}});
+                          .members = {{"log-a1", {1, 2, 3}, Observation{}}}});
   }
 
   Position find_commit() const {
@@ -65,23 +64,31 @@ TEST_F(WitnessTest, RestartKeepsEverythingAndRebootWhatWasWritten) {
   EXPECT_FALSE(store_->find_record(kShardId)->members.at(0).observation);
 }
 
-TEST_F(WitnessTest, TornWriteLeavesOldOrNewRecordAndSyncedWriteTheNewOne) {
-  bool has_synced = false;
-  for (std::uint64_t operation_count = 0; !has_synced; ++operation_count) {
+TEST_F(WitnessTest, TornWriteLeavesOldOrNewRecord) {
+  bool has_failed = true;
+  for (std::uint64_t operation_count = 0; has_failed; ++operation_count) {
     for (std::uint64_t seed = 0; seed < 20; ++seed) {
       disk_ = SimulatedFileSystem(seed);
       reboot_machine();
       store_commit({1, 10});
       store_->write_file();
       store_commit({1, 20000});
-      const std::uint64_t request_number = store_->request_sync();
       disk_.fail_after(operation_count);
       store_->write_file();
-      has_synced = store_->is_synced(request_number);
+      has_failed = disk_.has_failed();
       reboot_machine();
-      EXPECT_GE(find_commit(), (Position{1, has_synced ? 20000U : 10U})) << operation_count;
+      EXPECT_GE(find_commit(), (Position{1, has_failed ? 10U : 20000U})) << operation_count;
     }
   }
+}
+
+TEST_F(WitnessTest, NoRecordIsCreatedBeforeFinalization) {
+  Witness witness(make_context("own"), kShardId, 2);
+  witness.record_members({});
+  EXPECT_FALSE(store_->find_record(kShardId));
+  context_->set_cluster_version(ClusterVersion::k4);
+  witness.record_members({});
+  EXPECT_TRUE(store_->find_record(kShardId));
 }
 
 TEST_F(WitnessTest, EachCorruptByteIsDetected) {
