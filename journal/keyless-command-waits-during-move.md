@@ -23,3 +23,31 @@ A script with declared keys is not checked. It addresses a slot, and `KEYS` with
 A primary of 0.4.0 does not take the new item, so forwarded commands keep the old check during a rolling upgrade.
 
 **Tests.** `topology/flushall_behind_large_write_leaves_moved_keys` and `topology/paused_requests_miss_moved_slots`.
+
+## A slow client that arrives during a freeze
+
+**Symptom.** A client sent `DBSIZE` to two shards 0.3 to 0.6 s apart, and got 1,943 + 130 for 2,000 keys, without an error. An independent model tester found it; 0.4.0 has it too.
+
+**Cause.** The first row above accepted every move in whose freeze the request had waited. But a move waits only 250 ms for a reader and 5 s for a flush, so a slower client may have passed the other shard before the freeze.
+
+Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Refuse after every freeze | Also refuses new connections, such as that of `redis-cli DBSIZE`, as the failed attempt above did. |
+| Accept only on the first shard | Wrong for a client that uses another order. |
+| Ask the other shard when this host last read it | A new peer message, and any other client of that host, such as a monitor, decides the answer. |
+| **Accept only if the connection has opened, or was told of the moves, within those 250 ms or 5 s** | Chosen |
+
+**Fix.** The request records that at its arrival, and a gateway sends it with the rest of the check. An older connection would have been refused for the same move at its next such command, so its one error only comes earlier.
+A connection that the client opens, or fetches the topology on, in the middle of a slow fan-out is still trusted, as it is [after a move](keyless-commands-miss-slot-moves.md#what-remains).
+
+**Cost.** On a site address, an older connection whose request waits in a freeze now gets the error from the primary, and then once from the gateway. So does a single command on an older connection, which used to succeed if it met the freeze.
+With `DBSIZE` every 0.9 s from one to two shards, at 20 ms between the sites, the errors did not change (one run each, the same on a direct and a site address):
+
+| Connection | Before | After |
+|---|---|---|
+| New for each command | 0 of 10 | 0 of 10 |
+| Kept | 9 of 10 | 9 of 10 |
+
+**Test.** `topology/slow_fan_out_in_freeze_counts_keys_twice`.

@@ -1,5 +1,6 @@
 #include "server/connection/fan_out_guard.h"
 
+#include "commands/shard_counters.h"
 #include "server/fan_out_registry.h"
 #include "server/session.h"
 
@@ -24,7 +25,8 @@ shard::MoveId get_finished_move_limit(const control::Topology& topology) {
 }  // namespace
 
 FanOutGuard::FanOutGuard(Session& session)
-    : session_(session), known_move_id_(find_last_move_id(session.get_port_executor())) {
+    : session_(session), known_move_id_(find_last_move_id(session.get_port_executor())),
+ known_move_time_(session.get_port_executor().read_clock()) {
   mark_shards_as_reported();
 }
 
@@ -82,7 +84,12 @@ std::optional<Dispatch> FanOutGuard::check_request(const CommandSpec& spec,
 
 MoveCheck FanOutGuard::make_move_check() const {
   const PortExecutor& port = session_.get_port_executor();
-  return {find_last_move_id(port), known_move_id_, get_listed_shard_count_and_last_id(port).second};
+  const Duration age = port.read_clock() - known_move_time_;
+  return {.last_move_id = find_last_move_id(port),
+          .known_move_id = known_move_id_,
+          .last_listed_shard_id = get_listed_shard_count_and_last_id(port).second,
+          .is_timely_read = age <= commands::kMaxKeyspaceReadGap,
+          .is_timely_flush = age <= commands::kMaxFanOutDuration};
 }
 
 Dispatch FanOutGuard::report_missed_move() {
@@ -95,6 +102,7 @@ Dispatch FanOutGuard::report_missed_move() {
 
 void FanOutGuard::mark_moves_as_reported(shard::MoveId last_move_id) {
   known_move_id_ = last_move_id;
+  known_move_time_ = session_.get_port_executor().read_clock();
   has_unconfirmed_fan_out_ = false;
 }
 

@@ -44,6 +44,7 @@ class FanOutGuard {
   Session& session_;
   // This is the shard's last slot move that the client has been able to take into account.
   std::optional<shard::MoveId> known_move_id_;
+  MonotonicTime known_move_time_;  // The client's next fan-out begins after this time.
   // A refusal on this connection has followed the cluster's moves with lower ids.
   shard::MoveId known_move_limit_ = 0;
   std::pair<std::size_t, ShardId> known_shard_count_and_last_id_;

@@ -22,6 +22,7 @@ void add_command(const CommandSpec& spec, Arguments arguments, ShardScope& scope
         (spec.categories & commands::kScriptingCategory) != 0 && arguments[2] == "0";
   } else if (covers_keyspace(spec)) {
     if (scope.keyspace_command.empty()) scope.keyspace_command = spec.name;
+    scope.reads_keyspace |= !spec.has_flag(commands::kWrite);
   } else {
     scope.changes_code |= std::ranges::count(kCodeCommands, spec.name) > 0;
   }
@@ -79,8 +80,8 @@ const MoveCheck& MoveChecker::record_check(const MoveCheck& check) {
   return check_;
 }
 
-// A move that has frozen its slots has waited for the clients that know both of its shards. Code
-// reaches each known shard in any order.
+// A move that has frozen its slots has waited for the clients that know both of its shards, but
+// only for a limited time. Code reaches each known shard in any order.
 bool MoveChecker::has_missed_move(const ShardScope& scope) {
   checks_scripts_ |= scope.has_keyless_script;
   const std::optional<shard::MoveId> move_id = find_last_move_id(port_);
@@ -94,7 +95,8 @@ bool MoveChecker::has_missed_move(const ShardScope& scope) {
   const bool has_new_shard =
       get_listed_shard_count_and_last_id(port_).second > check_.last_listed_shard_id;
   if (scope.keyspace_command.empty()) return scope.changes_code && has_new_shard;
-  return !scope.continues_scan && (has_new_shard || !was_awaited);
+  const bool is_timely = scope.reads_keyspace ? check_.is_timely_read : check_.is_timely_flush;
+  return !scope.continues_scan && (has_new_shard || !was_awaited || !is_timely);
 }
 
 bool MoveChecker::admit_keyspace_call() {

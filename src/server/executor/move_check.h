@@ -28,6 +28,10 @@ struct MoveCheck {
   std::optional<shard::MoveId> last_move_id;
   std::optional<shard::MoveId> known_move_id;  // The client has been able to learn of this move.
   ShardId last_listed_shard_id = 0;
+  // The connection has opened, or was told of the moves, within the time for which a move waits for
+  // a reader, and for a flush. An older client may have passed another shard before that time.
+  bool is_timely_read = false;
+  bool is_timely_flush = false;
 
   bool operator==(const MoveCheck&) const = default;
 };
@@ -36,6 +40,7 @@ struct MoveCheck {
 struct ShardScope {
   std::string_view keyspace_command;  // This is empty or one of kKeyspaceCommands.
   bool continues_scan = false;        // The request is a SCAN whose cursor detects a move.
+  bool reads_keyspace = false;        // It has DBSIZE, KEYS or SCAN.
   bool changes_code = false;          // It changes the functions, or flushes the scripts.
   bool has_keyless_script = false;    // It may call one of kKeyspaceCommands.
 
