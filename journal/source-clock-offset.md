@@ -25,12 +25,30 @@ The cutover refuses clocks that differ by over 1 s. Shifting the deadlines by th
 
 ## A revived field
 
-**Open.** Valkey 9.1 and Redis 8.8 replicate `HPERSIST` with all its fields, also those that had expired, and Valkey does so for `HEXPIRE` too. KeelKV then changes the expired field's deadline.
-The source's later `HDEL` repairs that, unless the cutover's pause stops it: an independent model tester found 2 to 12 revived fields in each of 3 runs. `migration/cutover_revives_expired_field` is an expected failure.
+**Symptom.** After a cutover, KeelKV served hash fields for which the source had answered -2. An independent model tester found 2 to 12 in each of 3 runs.
 
-Neither option was built.
+**Cause.** Valkey 9.1 and Redis 8.8 replicate `HPERSIST` with all its fields, also those that had expired, and Valkey does so for `HEXPIRE` too. KeelKV then changes the expired field's deadline.
+The source's later `HDEL` repairs that, unless the cutover's pause stops it.
 
-| Option | Expected result |
+Only the last option was built.
+
+| Option | Result |
 |---|---|
 | `SOURCETIME` and a reload, as for `COPY` | After a load the import lags, so every refresh of a lifetime shorter than the lag is ambiguous, and causes the next load. An application with sliding lifetimes could never be migrated. |
-| Remember the keys of such commands for some seconds, and compare them with the source during the pause | The source's user needs to read keys, the pause grows with the write rate, and a backlog of expiry can outlast any period. This is the one to try. |
+| Remember the keys of such commands for some seconds, and compare them with the source during the pause | The pause grows with the write rate, a backlog of expiry can outlast any period, and the cutover is another process than the import. |
+| Read the hashes with `DUMP`, which the documented user may run | Each refresh of two fields would serialize the whole hash on the source. |
+| **The import asks the source for the named fields, continuously** | Needs no clock and no reload, but one more permission. |
+
+**Fix.** `ExpiredFieldCheck` collects the fields of such commands, sends `HPEXPIRETIME` for them, and then reads the source's offset. Once the import has reached that offset,
+it gives each missing field a deadline in the past. A field that the stream has named meanwhile is asked for again, and `RENAME` and `COPY` pass the fields to their destination.
+Deleting the field would be wrong: with its last field, the key would lose its own deadline earlier than on the source.
+The check precedes each checkpoint. A paused source has no later write, so the checkpoint for which a cutover waits leaves no field unchecked.
+If the source does not answer, the writes that have arrived are still applied, without a checkpoint.
+
+**Tests.** `migration/cutover_revives_expired_field`, `test_sliding_lifetimes_revive_no_expired_field`, which turns the source's active expiry off, and `test_import_names_the_permission_for_field_deadlines`.
+
+**Cost.** At most one pipeline with an `HPEXPIRETIME` for each such key, and one `INFO`, for each batch. The effect on the import's throughput was not measured. Other workloads send nothing.
+The source's user needs `+hpexpiretime`; without it the import stops and prints the rules.
+
+**What remains.** The fields are kept in memory, up to 64 MiB. After a restart of the import, or beyond that limit, the earlier ones rely on the source's `HDEL` as before.
+A `SORT ... STORE` that reads a revived field before its repair is not detected.

@@ -244,6 +244,14 @@ Status ShardFollower::wait_for_observation(ReplicationLink& link, SlotWriter& wr
   return make_error(ErrorCode::kCancelled, "the import was stopped");
 }
 
+Status ShardFollower::repair_expired_fields(SlotWriter& writer, std::int64_t offset) {
+  KEELKV_ASSIGN_OR_RETURN(std::vector<client::Request> repairs, field_check_.find_repairs(offset));
+  for (client::Request& repair : repairs) {
+    if (writer.has_slot(repair.slot)) writer.add_block(std::move(repair));
+  }
+  return writer.flush();
+}
+
 bool ShardFollower::is_source_shutting_down() {
   const auto infos = source_.execute_on_nodes({&shard_.primary, 1}, {"INFO", "server"});
   return infos.front() && !find_info_field(infos.front()->text, "shutdown_in_milliseconds").empty();
@@ -308,6 +316,9 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     checkpoint.is_complete = !incomplete_slots[shard_.slots.front()];
   };
   bool is_shutting_down = false;
+  // After an error, the writes that have arrived are still applied, but get no checkpoint.
+  Status repair_status;
+  field_check_.restart_round();
   for (bool has_queued_checkpoint = monitor != nullptr;;) {
     applied_offset_ = checkpoint.offset;
     link.acknowledge_offset(checkpoint.offset, /*is_exact=*/is_shutting_down);
@@ -330,6 +341,8 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
         KEELKV_RETURN_IF_ERROR(wait_for_observation(link, writer, *monitor, offset));
         mark_departing_slots(*monitor->observe_slots(offset));
       }
+      for (const SlotWriter::Write& write : transaction)
+        field_check_.record_write(write.request.command);
       writer.add_transaction(std::move(transaction));
     }
     if (has_move_ended && translation) translation->reload_cause = "a slot move has ended";
@@ -342,7 +355,12 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
       return {};
     }
     has_queued_checkpoint = checkpoint.offset > batch_offset;
-    if (!has_queued_checkpoint) continue;
+    if (!has_queued_checkpoint) {
+      KEELKV_RETURN_IF_ERROR(repair_status);
+      continue;
+    }
+    if (repair_status) repair_status = repair_expired_fields(writer, checkpoint.offset);
+    if (!repair_status) continue;
     writer.add_origin(shard_.slots.front(), checkpoint);
     is_shutting_down =
         (is_shutting_down || batch.requests_acknowledgement) && is_source_shutting_down();

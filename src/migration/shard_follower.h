@@ -5,6 +5,7 @@
 #include <future>
 #include <stop_token>
 
+#include "migration/expired_field_check.h"
 #include "migration/options.h"
 #include "migration/source.h"
 
@@ -51,6 +52,7 @@ class ShardFollower {
                       SourceClock& clock, SlotMoveMonitor* monitor);
   Status wait_for_observation(ReplicationLink& link, SlotWriter& writer, SlotMoveMonitor& monitor,
                               std::int64_t offset);
+  Status repair_expired_fields(SlotWriter& writer, std::int64_t offset);
   bool is_source_shutting_down();
   Status mark_for_reload();
   void print_event(std::string_view text) const;
@@ -62,6 +64,7 @@ class ShardFollower {
   Counters& counters_;
   client::ClusterClient source_;
   client::ClusterClient target_;
+  ExpiredFieldCheck field_check_{source_, shard_};
   std::atomic<std::int64_t> applied_offset_ = -1;
   int unfinished_snapshot_count_ = 0;
   std::stop_source stop_source_;

@@ -162,7 +162,7 @@ Status explain_denial(Status status) {
       "\nA migration's user needs these ACL rules on the source: +psync +replconf +info +select "
       "+cluster|slots +cluster|nodes +function|list +client|pause +client|unpause +client|setname "
       "+client|list +client|kill +config|set "
-      "+config|rewrite +scan +exists +dump +pexpiretime %R~*";
+      "+config|rewrite +scan +exists +dump +pexpiretime +hpexpiretime %R~*";
   return status;
 }
 

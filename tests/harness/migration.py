@@ -37,6 +37,7 @@ class StandaloneServer(Connection):
             f'bind 127.0.0.1\nport {self._ports.base_port}\nsave ""\nrepl-diskless-sync-delay 0\n'
             # This is the default of Valkey, and ten times that of Redis.
             "repl-backlog-size 10mb\n"
+            "enable-debug-command local\n"
         )
         self.start_process()
 

@@ -248,6 +248,44 @@ def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_mig
     assert_target_equals_source(cluster, standalone)
 
 
+@pytest.mark.skipif(not HAS_FIELD_EXPIRY, reason="the source has no field deadlines")
+def test_sliding_lifetimes_revive_no_expired_field(cluster, standalone, start_migration):
+    standalone.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    fields = ("FIELDS", 3, "expired", "live", "replaced")
+    commands = {
+        "{key}persisted": [("HPERSIST", "{key}persisted", *fields)],
+        "{key}sliding": [("HEXPIRE", "{key}sliding", 600, *fields)] * 1000,
+        "{key}old": [("HPERSIST", "{key}old", *fields), ("RENAME", "{key}old", "{key}renamed")],
+    }
+    for key in commands:
+        standalone.execute("HSETEX", key, "EX", 600, "FIELDS", 1, "live", 1)
+        standalone.execute("HSETEX", key, "PX", 1, "FIELDS", 2, "expired", 1, "replaced", 1)
+    time.sleep(0.01)
+    for key_commands in commands.values():
+        for command in key_commands:
+            standalone.execute(*command)
+    keys = ["{key}persisted", "{key}sliding", "{key}renamed"]
+    for key in keys:
+        standalone.execute("HSET", key, "replaced", 2)
+    assert migration.run_command("cutover", "--timeout", 60).returncode == 0
+    assert "reloading" not in migration.read_log()
+    with cluster.connect_to_primary() as primary:
+        for key in keys:
+            assert primary.execute("HMGET", key, *fields[2:]) == [None, "1", "2"]
+
+
+@pytest.mark.skipif(not HAS_FIELD_EXPIRY, reason="the source has no field deadlines")
+def test_import_names_the_permission_for_field_deadlines(cluster, standalone, start_migration):
+    standalone.execute("ACL", "SETUSER", "default", "-hpexpiretime")
+    standalone.execute("HSET", "key", "first", 1, "second", 2)
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    standalone.execute("HEXPIRE", "key", 600, "FIELDS", 2, "first", "second")
+    migration.assert_import_fails("+hpexpiretime")
+
+
 def test_sort_with_equal_weights_has_the_result_of_the_source(cluster, standalone, start_migration):
     elements = ["c", "a", "d", "b", *(f"element {index}" for index in range(200))]
     execute_all(standalone, [("RPUSH", "{s}list", *elements), ("SADD", "{s}set", *elements)])

@@ -25,8 +25,9 @@ shard::MoveId get_finished_move_limit(const control::Topology& topology) {
 }  // namespace
 
 FanOutGuard::FanOutGuard(Session& session)
-    : session_(session), known_move_id_(find_last_move_id(session.get_port_executor())),
- known_move_time_(session.get_port_executor().read_clock()) {
+    : session_(session),
+      known_move_id_(find_last_move_id(session.get_port_executor())),
+      known_move_time_(session.get_port_executor().read_clock()) {
   mark_shards_as_reported();
 }
 

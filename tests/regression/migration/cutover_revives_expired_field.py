@@ -13,8 +13,6 @@ import time
 from regression.migration.sources import Scenario
 from regression.scenario import IS_CONTROL, NO_REPLY, Connection, SetupError, run_main
 
-KNOWN_ISSUE = "the source replicates HPERSIST with its expired fields"
-IS_RACE_DEPENDENT = True
 FIELDS = ["boost"] if IS_CONTROL else ["boost", "gold"]
 
 

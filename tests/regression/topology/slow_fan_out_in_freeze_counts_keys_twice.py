@@ -20,17 +20,25 @@ MAX_ROUND_COUNT = 40
 
 def get_primaries(connection):
     slots = connection.call("CLUSTER", "SLOTS")
-    return [] if isinstance(slots, ErrorReply) else sorted({f"{s[2][0]}:{s[2][1]}" for s in slots}, key=lambda a: a[-1])
+    return (
+        []
+        if isinstance(slots, ErrorReply)
+        else sorted({f"{s[2][0]}:{s[2][1]}" for s in slots}, key=lambda a: a[-1])
+    )
 
 
 def main():
-    with SmallCluster(1, site_delay_ms=20) as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
+    with SmallCluster(
+        1, site_delay_ms=20
+    ) as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
         seed = Connection(cluster.get_primary()["address"], 30)
         run_pipeline(seed, [("SET", f"key{index}", 1) for index in range(KEY_COUNT)])
         resharding = executor.submit(cluster.run_cluster, "reshard", "--shards", 2)
         if IS_CONTROL:
             resharding.result()
-        addresses = wait_until(lambda: len(found := get_primaries(seed)) == 2 and found, 60, "two shards")
+        addresses = wait_until(
+            lambda: len(found := get_primaries(seed)) == 2 and found, 60, "two shards"
+        )
         connections = [Connection(address, 30) for address in addresses]
         wrong_sums, error_count = [], 0
         for _ in range(MAX_ROUND_COUNT):
@@ -45,7 +53,10 @@ def main():
                 error_count += 1
             elif sum(counts) != KEY_COUNT:
                 wrong_sums.append(counts)
-        return not wrong_sums, f"expected {KEY_COUNT} keys or an error; got {wrong_sums} after {error_count} errors"
+        return (
+            not wrong_sums,
+            f"expected {KEY_COUNT} keys or an error; got {wrong_sums} after {error_count} errors",
+        )
 
 
 run_main(main)
