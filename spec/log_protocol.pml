@@ -295,7 +295,7 @@ inline record_promise() {
   for (i : 0 .. MEMBERS - 1) { A.membership[i] = P.proposed[i] }
 }
 
-/* Election::plan, from the statuses of all members but `silent_index`. */
+/* plan_election(), from the statuses of all members but `silent_index`. */
 inline plan_election(silent_index) {
   for (i : 0 .. MEMBERS - 1) {
     for (j : 0 .. MEMBERS - 1) {

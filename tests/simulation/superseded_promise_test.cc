@@ -2,7 +2,7 @@
 // election.
 #include <gtest/gtest.h>
 
-#include "log/client/election.h"
+#include "log/client/election_planner.h"
 #include "log/protocol/acceptor.h"
 #include "simulation/runner.h"
 
@@ -33,13 +33,14 @@ struct EmptyNode {
   Acceptor acceptor{0, name, grantor, *storage};
 };
 
-Election plan_election(ElectionInput input, const std::array<EmptyNode*, kMemberCount>& nodes) {
+Election plan_from_statuses(ElectionInput input,
+                            const std::array<EmptyNode*, kMemberCount>& nodes) {
   std::array<LogStatus, kMemberCount> statuses;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     statuses[index] = nodes[index]->acceptor.get_status(kNow);
     input.reports[index] = &statuses[index];
   }
-  return Election::plan(input).value();
+  return plan_election(input).value();
 }
 
 // A candidate gets a promise from b, which then loses its disk. The new incarnation of b commits a
@@ -51,12 +52,13 @@ Election::Outcome run_delayed_election() {
   EmptyNode node_c("c", 4);
   const Membership membership{node_a.get_member(), old_node_b.get_member(), node_c.get_member()};
   for (EmptyNode* node : {&node_a, &old_node_b, &node_c}) node->acceptor.create_log(membership);
-  Election delayed = plan_election({.proposer = 1, .last_used_epoch = 5, .membership = membership},
-                                   {&node_a, &old_node_b, &node_c});
+  Election delayed =
+      plan_from_statuses({.proposer = 1, .last_used_epoch = 5, .membership = membership},
+                         {&node_a, &old_node_b, &node_c});
   old_node_b.deliver_prepare(delayed, 1);
 
-  Election winner =
-      plan_election({.proposer = 2, .membership = membership}, {&node_a, &new_node_b, &node_c});
+  Election winner = plan_from_statuses({.proposer = 2, .membership = membership},
+                                       {&node_a, &new_node_b, &node_c});
   node_a.deliver_prepare(winner, 0);
   node_c.deliver_prepare(winner, 2);
   const Epoch epoch = winner.get_epoch();

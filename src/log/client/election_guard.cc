@@ -69,7 +69,7 @@ void ElectionGuard::restrict_election(ElectionInput& input) const {
   input.exclusion = find_inherited_exclusion(input.membership, input.reports);
   input.node_name = context_.get_options().node_name;
   input.last_bypass_epoch = last_bypass_epoch_;
-  members_.add_observations(input);
+  members_.add_evidence(input);
   input.unix_time = context_.get_environment().get_unix_time();
   std::array<bool, kMemberCount> is_connected{};
   std::ranges::transform(input.membership, is_connected.begin(), [this](const Member& member) {
@@ -103,7 +103,7 @@ bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t
     return false;
   }
   const MemberTracker::Peer& peer = *members_.find_peer(input.membership[index].node.name);
-  if (peer.withheld_status && context_.is_from_other_cluster(*peer.withheld_status)) return false;
+  if (members_.get_identifier().is_in_other_cluster(peer.node.name)) return false;
   // An election without its status would have to skip epochs.
   if (!peer.status && !knows_latest_epoch_) return true;
   MemberReports other_reports = input.reports;
@@ -114,12 +114,14 @@ bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t
   for (std::size_t other = 0; other < kMemberCount; ++other) {
     if (other_reports[other] == nullptr) continue;
     has_restarted_member |= other_reports[other]->leader_epoch == 0 ||
-                            (input.has_missed_time[other] &&
+                            (input.revert_evidence.has_missed_time[other] &&
                              !reach_injection_point("bug_ignore_unsynced_record_after_resumption"));
   }
   const Position current_end = has_restarted_member && peer.status ? peer.status->end : Position{};
-  return peer.is_checked_end_outdated ||
-         std::max(peer.checked_end, current_end) > find_latest_end(input.membership, other_reports);
+  const std::optional<Position> checked_end =
+      members_.get_detector().find_checked_end(peer.node.name);
+  return !checked_end ||
+         std::max(*checked_end, current_end) > find_latest_end(input.membership, other_reports);
 }
 
 CommitLoss ElectionGuard::get_commit_loss() const {
@@ -128,7 +130,8 @@ CommitLoss ElectionGuard::get_commit_loss() const {
   if (!membership || !has_election_quorum(*membership, reports)) return {{}, loss_.discarded};
   Position missing = loss_.missing;
   // An unverified member prevents the election that would have found the commit to be missing.
-  const MemberFlags is_unverified = members_.find_unverified_members(reports);
+  const MemberFlags is_unverified =
+      members_.get_detector().find_unverified_members(members_.make_view(), reports);
   for (const LogStatus* status : reports) {
     if (status != nullptr && is_unverified != MemberFlags{})
       missing = std::max(missing, status->latest_commit);

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "log/client/election.h"
+#include "log/client/quorum_rules.h"
 
 namespace keelkv::log {
 

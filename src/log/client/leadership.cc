@@ -166,7 +166,7 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
 
 // A member that has reconnected may have been reverted to before the election of another leader.
 void Leadership::verify_members() {
-  if (!members_.verify_members(replicator_->get_epoch())) {
+  if (!members_.get_detector().verify_members(members_.make_view(), replicator_->get_epoch())) {
     reach_injection_point("log_leader_found_unverified_member");
     failure_ = "a log node may have been reverted while another is unreachable";
   }
@@ -232,18 +232,14 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   input.predecessor_reports = members_.get_predecessor_reports(input.membership);
   input.node_name = context_.get_options().node_name;
   input.last_bypass_epoch = guard_.get_last_bypass_epoch();
-  members_.add_observations(input);
+  members_.add_evidence(input);
   std::optional<Election> election;
   if (is_move_ready) {
-    ElectionInput move_input = input;
-    move_input.replacement_node = &*incoming_node_;
-    move_input.replacement_status = members_.find_status(incoming_node_->name);
-    move_input.names_predecessor = !reach_injection_point("bug_move_without_predecessor");
-    election = Election::plan(move_input);
+    election = plan_member_move(input, *incoming_node_, members_.find_status(incoming_node_->name));
     if (election) reach_injection_point("log_move_proposed");
   }
   input.exclusion = next_exclusion_;
-  if (!election && needs_reconfiguration) election = Election::plan(input);
+  if (!election && needs_reconfiguration) election = plan_election(input);
   // A member may have promised a move to a candidate that has failed. If the members of that move
   // cannot elect this leader, its own members can, and its next Lead overrules the promise.
   if (!election && needs_reconfiguration && input.membership != membership_ &&
@@ -252,7 +248,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
     input.elected_epoch = std::min(input.elected_epoch, replicator_->get_epoch());
     input.reports = get_reports(membership_);
     input.predecessor_reports = members_.get_predecessor_reports(membership_);
-    election = Election::plan(input);
+    election = plan_election(input);
   }
   if (!election) return;
   last_used_epoch_ = election->get_epoch();
@@ -325,7 +321,7 @@ void Leadership::finish_reconfiguration(MonotonicTime now) {
   connections_ = std::move(connections);
   exclusion_ = election.get_prepare().exclusion;
   guard_.record_won_election(election);
-  members_.record_won_election(reconfiguration_->get_start_time());
+  members_.get_detector().record_won_election(reconfiguration_->get_start_time());
   restart_lease(election.get_epoch());
   replicator_->start_epoch(election.get_epoch(), membership_, exclusion_, now);
   read_confirmer_.schedule_renewal();

@@ -7,7 +7,7 @@
 #include <array>
 
 #include "log/client/client_context.h"
-#include "log/client/election.h"
+#include "log/client/quorum_rules.h"
 
 namespace keelkv::log {
 

@@ -3,7 +3,7 @@
 // the rules, and spec/member_moves.pml checks them.
 #pragma once
 
-#include "log/client/election.h"
+#include "log/client/quorum_rules.h"
 
 namespace keelkv::log {
 

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "base/overloaded.h"
+#include "log/client/member_summary.h"
 
 namespace keelkv::log {
 namespace {
@@ -28,17 +29,13 @@ QuorumSession::QuorumSession(ClientContext& context, SessionOwner& owner, Sessio
       open_time_(context.get_environment().get_time()) {}
 
 QuorumSession::~QuorumSession() {
-  if (leadership_) {
-    leadership_->release({});
-  } else if (candidacy_) {
-    candidacy_->release_promises();
-  }
+  release_leases({});
   owner_.remove_session(*this);
 }
 
 void QuorumSession::handle_message(ConnectionId connection, const Message& message) {
   request_poll();
-  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to campaign");
+  if (is_interrupted_ && !is_follower()) become_follower("it was told not to campaign");
   is_interrupted_ = false;
   std::visit(
       Overloaded{
@@ -56,7 +53,7 @@ void QuorumSession::handle_connection_change(ConnectionId connection) {
   members_.handle_connection_change(connection);
   guard_.handle_connection_change(connection);
   if (feed_.is_source(connection)) feed_.stop();
-  if (replicator_ != nullptr) replicator_->handle_connection_change(connection);
+  if (Replicator* replicator = find_replicator()) replicator->handle_connection_change(connection);
   request_poll();
 }
 
@@ -66,22 +63,22 @@ void QuorumSession::request_poll() {
 
 MonotonicTime QuorumSession::poll(MonotonicTime now) {
   is_poll_scheduled_ = false;
-  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to campaign");
+  if (is_interrupted_ && !is_follower()) become_follower("it was told not to campaign");
   is_interrupted_ = false;
   if (now >= next_watch_time_) [[unlikely]] {
     next_watch_time_ = get_next_tick(now, kWatchInterval);
     members_.schedule_watches();
-    if (replicator_ != nullptr) replicator_->run_maintenance();
+    if (Replicator* replicator = find_replicator()) replicator->run_maintenance();
   }
   const MonotonicTime identification_time = members_.identify_cluster(now);
   if (members_.update()) [[unlikely]] {
     update_sampled_connections();
     is_status_stale_ = true;
-    next_election_check_time_ = {};
-    if (leadership_) leadership_->handle_members_changed();
+    make_election_check_due();
+    if (Leadership* leadership = find_leadership()) leadership->handle_members_changed();
   }
   if (members_.observe_leases(now)) [[unlikely]] {
-    next_election_check_time_ = {};
+    make_election_check_due();
   }
   if (is_status_stale_) [[unlikely]]
     update_status();
@@ -89,7 +86,8 @@ MonotonicTime QuorumSession::poll(MonotonicTime now) {
     sample_clocks(now);
   }
 
-  const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
+  const MonotonicTime deadline =
+      std::visit([this, now](auto& role) { return poll_role(role, now); }, role_);
   members_.send_watches([this](const MemberTracker::Peer& peer) { return make_watch(peer); });
   return std::min({deadline, next_watch_time_, next_clock_sample_time_,
                    members_.get_next_observation_time(), identification_time});
@@ -129,11 +127,12 @@ void QuorumSession::handle_clock_sample(ConnectionId connection, const LeaseResu
 }
 
 Lsn QuorumSession::get_last_lsn() const {
-  return is_leader() ? replicator_->get_buffer().get_last_lsn() : applied_.lsn;
+  return is_leader() ? get_replicator().get_buffer().get_last_lsn() : applied_.lsn;
 }
 
 Epoch QuorumSession::get_epoch() const {
-  return is_leader() ? replicator_->get_epoch() : std::max(status_.leader_epoch, applied_.epoch);
+  return is_leader() ? get_replicator().get_epoch()
+                     : std::max(status_.leader_epoch, applied_.epoch);
 }
 
 Lsn QuorumSession::append_prefixed(std::string_view prefix, std::string_view record) {
@@ -141,17 +140,17 @@ Lsn QuorumSession::append_prefixed(std::string_view prefix, std::string_view rec
                "append of {} bytes to shard {} with is_leader {}", record.size(), shard_id_,
                is_leader());
   request_poll();
-  return replicator_->append(record, prefix);
+  return get_replicator().append(record, prefix);
 }
 
 Position QuorumSession::seal_entry() {
   if (!is_leader()) return applied_;
-  replicator_->seal_entry();
-  return replicator_->get_buffer().get_sealed_end();
+  get_replicator().seal_entry();
+  return get_replicator().get_buffer().get_sealed_end();
 }
 
 std::uint64_t QuorumSession::get_backlog_bytes() const {
-  return is_leader() ? replicator_->get_backlog_bytes() : 0;
+  return is_leader() ? get_replicator().get_backlog_bytes() : 0;
 }
 
 bool QuorumSession::is_backlog_full() const { return get_backlog_bytes() >= backlog_limit_bytes_; }
@@ -161,12 +160,12 @@ void QuorumSession::set_backlog_limit(std::uint64_t byte_count) {
 }
 
 std::optional<Offer> QuorumSession::make_offer(std::string_view gateway_site, Lsn max_lsn) {
-  return is_leader() ? replicator_->make_offer(gateway_site, max_lsn) : std::nullopt;
+  return is_leader() ? get_replicator().make_offer(gateway_site, max_lsn) : std::nullopt;
 }
 
 Lsn QuorumSession::get_offered_lsn() const {
   return is_leader() && !reach_injection_point("bug_hide_offered_lsn")
-             ? replicator_->get_offered_lsn()
+             ? get_replicator().get_offered_lsn()
              : Lsn();
 }
 
@@ -201,11 +200,11 @@ void QuorumSession::handle_acknowledgement(const Acknowledgement& acknowledgemen
 }
 
 ReadRound QuorumSession::get_confirmed_round(MonotonicTime now) {
-  return is_leader() ? leadership_->get_read_confirmer().get_confirmed_round(now) : 0;
+  return is_leader() ? get_leadership().get_read_confirmer().get_confirmed_round(now) : 0;
 }
 
 void QuorumSession::request_confirmation(ReadRound round) {
-  if (is_leader() && leadership_->get_read_confirmer().request_round(round)) request_poll();
+  if (is_leader() && get_leadership().get_read_confirmer().request_round(round)) request_poll();
 }
 
 // Reporting before the poll lets the replies leave ahead of the iteration's commands.
@@ -214,27 +213,41 @@ void QuorumSession::handle_confirmation_result(MonotonicTime now) {
   request_poll();
 }
 
+Leadership* QuorumSession::find_leadership() const {
+  const auto get_pointer = [](const auto& role) -> Leadership* {
+    if constexpr (requires { role.leadership; }) return role.leadership.get();
+    return nullptr;
+  };
+  return std::visit(get_pointer, role_);
+}
+
+Replicator* QuorumSession::find_replicator() const {
+  const Leadership* leadership = find_leadership();
+  return leadership == nullptr ? nullptr : leadership->get_replicator();
+}
+
 void QuorumSession::set_applied(Position position) {
   applied_ = position;
   witness_.record_commit(position);
 }
 
 void QuorumSession::report_confirmation(MonotonicTime now) {
-  if (is_leader() && leadership_->get_read_confirmer().take_progress(now)) {
+  if (is_leader() && get_leadership().get_read_confirmer().take_progress(now)) {
     listener_.handle_confirmation();
   }
 }
 
 void QuorumSession::release_leadership(std::string successor_name) {
-  if (!is_leader() || handover_) return;
-  handover_ = {std::move(successor_name),
-               context_.get_environment().get_time() + context_.get_options().lease_duration};
+  Leader* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr || leader->handover) return;
+  leader->handover = {std::move(successor_name), context_.get_environment().get_time() +
+                                                     context_.get_options().lease_duration};
   request_poll();
 }
 
 void QuorumSession::set_eligible(bool is_eligible) {
   if (std::exchange(is_eligible_, is_eligible) == is_eligible) return;
-  if (!is_eligible && role_ != Role::kFollower) interrupt();
+  if (!is_eligible && !is_follower()) interrupt();
   members_.schedule_watches();
   schedule_election_check();
 }
@@ -271,19 +284,19 @@ void QuorumSession::restart_from(Position position) {
 
 void QuorumSession::replace_member(NodeAddress node) {
   if (!is_leader()) return;
-  leadership_->replace_member(std::move(node));
+  get_leadership().replace_member(std::move(node));
   request_poll();
 }
 
 std::string QuorumSession::encode_lineage() const {
   if (!is_leader()) return {};
-  return encode(DeleteLog{.membership = leadership_->get_membership(),
-                          .history = replicator_->get_history()});
+  return encode(DeleteLog{.membership = get_leadership().get_membership(),
+                          .history = get_replicator().get_history()});
 }
 
 void QuorumSession::discard_former_member(NodeAddress node) {
   if (!is_leader()) return;
-  leadership_->discard_former_member(std::move(node));
+  get_leadership().discard_former_member(std::move(node));
   request_poll();
 }
 
@@ -291,7 +304,8 @@ void QuorumSession::force_recover(const std::vector<std::string>& required_nodes
   if (is_leader()) return;
   force_request_.emplace(members_, required_nodes, context_.get_environment().get_time());
   // A candidacy that waits for non-members could outlast the request.
-  if (role_ == Role::kCandidate && !candidacy_->get_election().get_non_members().empty())
+  const Candidate* candidate = std::get_if<Candidate>(&role_);
+  if (candidate != nullptr && !candidate->candidacy->get_election().get_non_members().empty())
     interrupt();
   schedule_election_check();
 }
@@ -307,7 +321,9 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
   watch.witnessed_commit = witness_.get_earlier_commit();
   watch.is_gateway = is_gateway_ && !is_leader();
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
-  if (is_leader() && peer.is_verified && members_.has_verified_quorum()) {
+  const RevertDetector& detector = members_.get_detector();
+  if (is_leader() && detector.is_verified(peer.node.name) &&
+      detector.has_verified_quorum(members_.make_view())) {
     const Environment& environment = context_.get_environment();
     const ShardTime time = clock_.compute_time(environment.get_time(), environment.get_unix_time());
     // An unknown time may be that of one wrong clock.
@@ -318,15 +334,15 @@ Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
 
 void QuorumSession::update_status() {
   is_status_stale_ = false;
-  SessionStatus status = members_.summarize();
+  SessionStatus status = summarize_members(members_);
   if (is_leader()) {
-    status.leader_epoch = replicator_->get_epoch();
+    status.leader_epoch = get_replicator().get_epoch();
     status.leader_name = context_.get_options().node_name;
     status.has_live_leader = true;
     // A member's own report includes what still waits for its disk, up to a whole journal.
     for (std::size_t index = 0; index < status.members.size(); ++index) {
       Lsn& lsn = status.members[index].end.lsn;
-      const Lsn durable_lsn = replicator_->get_durable_lsn(index);
+      const Lsn durable_lsn = get_replicator().get_durable_lsn(index);
       if (durable_lsn != 0) lsn = std::min(lsn, durable_lsn);
     }
   } else {
@@ -367,8 +383,12 @@ bool QuorumSession::is_commit_lsn_known() const {
          reach_injection_point("bug_catch_up_with_any_member");
 }
 
+void QuorumSession::make_election_check_due() {
+  if (Follower* follower = std::get_if<Follower>(&role_)) follower->next_check_time = {};
+}
+
 void QuorumSession::schedule_election_check() {
-  next_election_check_time_ = {};
+  make_election_check_due();
   request_poll();
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include "log/client/candidacy.h"
 #include "log/client/election_guard.h"
@@ -42,7 +43,7 @@ class QuorumSession final : public LogSession {
   // Returns when to call it again.
   MonotonicTime poll(MonotonicTime now);
 
-  bool is_leader() const override { return role_ == Role::kLeader; }
+  bool is_leader() const override { return std::holds_alternative<Leader>(role_); }
   Position get_commit_position() const override { return applied_; }
   Lsn get_last_lsn() const override;
   Epoch get_epoch() const override;
@@ -75,14 +76,6 @@ class QuorumSession final : public LogSession {
   void force_recover(const std::vector<std::string>& required_nodes) override;
 
  private:
-  enum class Role : std::uint8_t {
-    kFollower,
-    kCandidate,  // Waits for promises.
-    kAdopting,   // Has won, and reads the rest of the adopted log from the source member.
-    kStarting,   // Waits for its epoch record to commit.
-    kLeader,
-  };
-
   // A new copy waits this long for the first status of each log node.
   static constexpr Duration kFirstStatusTimeout = 1s;
 
@@ -91,26 +84,74 @@ class QuorumSession final : public LogSession {
     MonotonicTime deadline;
   };
 
+  // The roles, in the order in which an election passes through them.
+  struct Follower {
+    // At this time, it next checks its feed and the lease.
+    MonotonicTime next_check_time;
+    // An election has been possible since this time.
+    MonotonicTime leaderless_since = MonotonicTime::max();
+  };
+  // Waits for promises.
+  struct Candidate {
+    std::unique_ptr<Candidacy> candidacy;
+    MonotonicTime deadline;
+  };
+  // Has won, and reads the rest of the adopted log from the source member.
+  struct Adopter {
+    // This holds the entries from the first uncommitted one. It is null until there is one.
+    std::unique_ptr<Replicator> entries;
+    std::unique_ptr<Candidacy> candidacy;
+    std::unique_ptr<Leadership> leadership;
+    MonotonicTime deadline;
+  };
+  // Waits for its epoch record to commit.
+  struct StartingLeader {
+    std::unique_ptr<Leadership> leadership;
+  };
+  struct Leader {
+    std::unique_ptr<Leadership> leadership;
+    std::optional<Handover> handover;
+  };
+  using Role = std::variant<Follower, Candidate, Adopter, StartingLeader, Leader>;
+
+  bool is_follower() const { return std::holds_alternative<Follower>(role_); }
+  // Returns null before the election is won.
+  Leadership* find_leadership() const;
+  // Returns null before the epoch has started.
+  Replicator* find_replicator() const;
+  // Both require is_leader().
+  Leadership& get_leadership() const { return *std::get<Leader>(role_).leadership; }
+  Replicator& get_replicator() const { return *get_leadership().get_replicator(); }
+
   // quorum_session_follower.cc
-  MonotonicTime poll_follower(MonotonicTime now);
+  MonotonicTime poll_role(Follower& follower, MonotonicTime now);
   bool apply_retained_data();
   void handle_feed_data(ConnectionId connection, const FeedData& data, std::string_view entries);
   bool apply_entry(const EntryView& entry);
   void require_snapshot(bool has_diverged);
   bool can_campaign() const { return is_eligible_ && !is_paused_ && !is_waiting_for_snapshot_; }
-  MonotonicTime consider_election(MonotonicTime now);
+  MonotonicTime consider_election(Follower& follower, MonotonicTime now);
+  MonotonicTime start_candidacy(Election election, bool needs_all_non_members, MonotonicTime now);
   void skip_unreadable_logs(ElectionInput& input);
   Duration get_election_delay() const;
   void interrupt();
 
   // quorum_session_proposer.cc
-  MonotonicTime poll_proposer(MonotonicTime now);
+  MonotonicTime poll_role(Candidate& candidate, MonotonicTime now);
+  MonotonicTime poll_role(Adopter& adopter, MonotonicTime now);
+  MonotonicTime poll_role(StartingLeader& leader, MonotonicTime now);
+  MonotonicTime poll_role(Leader& leader, MonotonicTime now);
+  // Both return false if the copy has become a follower.
+  bool check_election_deadline(MonotonicTime deadline, MonotonicTime now);
+  bool check_leadership(const Leadership& leadership);
   void handle_prepare_result(ConnectionId connection, const PrepareResult& result);
   void handle_read_result(ConnectionId connection, const ReadResult& result,
                           std::string_view entries);
   void handle_append_result(ConnectionId connection, const AppendResult& result);
-  void continue_adoption(MonotonicTime now);
+  void continue_adoption(Adopter& adopter, MonotonicTime now);
+  Replicator& create_adopted_entries(Adopter& adopter);
   void start_serving();
+  void release_leases(const std::string& successor_name);
   void become_follower(std::string_view reason, const std::string& successor_name = {});
 
   void set_applied(Position position);
@@ -120,6 +161,7 @@ class QuorumSession final : public LogSession {
   bool is_commit_lsn_known() const;
   void sample_clocks(MonotonicTime now);
   void update_sampled_connections();
+  void make_election_check_due();
   void schedule_election_check();
 
   ClientContext& context_;
@@ -135,7 +177,6 @@ class QuorumSession final : public LogSession {
   ShardClock clock_{context_.get_options().machine_id};
   std::array<ConnectionId, kMemberCount> sampled_connections_{};
   MonotonicTime next_clock_sample_time_;
-  Role role_ = Role::kFollower;
   Position applied_;
   bool is_gateway_ = false;
   bool needs_acknowledgements_ = false;
@@ -143,8 +184,6 @@ class QuorumSession final : public LogSession {
   bool is_poll_scheduled_ = false;
   bool is_status_stale_ = false;
   MonotonicTime next_watch_time_;
-  // At this time, a follower next checks its feed and the lease.
-  MonotonicTime next_election_check_time_;
 
   bool is_eligible_;
   std::uint32_t election_rank_;
@@ -156,8 +195,6 @@ class QuorumSession final : public LogSession {
   bool is_interrupted_ = false;
 
   const MonotonicTime open_time_;
-  MonotonicTime leaderless_since_ =
-      MonotonicTime::max();  // An election has been possible since this time.
   MonotonicTime backoff_end_;
   MonotonicTime non_member_deadline_ = MonotonicTime::max();
   std::optional<ForceRequest> force_request_;
@@ -168,14 +205,9 @@ class QuorumSession final : public LogSession {
   // positions would not identify them if the copy's machine was reverted.
   std::vector<std::uint64_t> own_checksums_;
 
-  std::optional<Candidacy> candidacy_;  // It exists in kCandidate and kAdopting.
-  MonotonicTime candidacy_deadline_;
-  // In kAdopting, it holds the entries from the first uncommitted one.
-  std::unique_ptr<Replicator> adopted_entries_;
-  std::optional<Leadership> leadership_;  // It exists from kAdopting on.
-  Replicator* replicator_ = nullptr;      // It is set from kStarting on.
-  std::optional<Handover> handover_;
   std::uint64_t backlog_limit_bytes_ = context_.get_options().max_backlog_bytes;
+  // A change of role invalidates the references that the methods above take.
+  Role role_ = Follower{};
 };
 
 }  // namespace keelkv::log

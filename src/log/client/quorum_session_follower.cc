@@ -25,26 +25,28 @@ constexpr Duration kNonMemberTimeout = 10s;
 
 }  // namespace
 
-MonotonicTime QuorumSession::poll_follower(MonotonicTime now) {
-  if (now < next_election_check_time_) [[likely]]
-    return next_election_check_time_;
-  next_election_check_time_ = MonotonicTime::max();
-  if (is_paused_ || is_waiting_for_snapshot_) return next_election_check_time_;
-  if (apply_retained_data()) return next_election_check_time_ = now;
+MonotonicTime QuorumSession::poll_role(Follower& follower, MonotonicTime now) {
+  if (now < follower.next_check_time) [[likely]]
+    return follower.next_check_time;
+  follower.next_check_time = MonotonicTime::max();
+  if (is_paused_ || is_waiting_for_snapshot_) return follower.next_check_time;
+  if (apply_retained_data()) return follower.next_check_time = now;
   if (guard_.is_outvoted_commit(applied_)) {
     require_snapshot(true);
-    return next_election_check_time_;
+    return follower.next_check_time;
   }
 
   // Loading a snapshot is faster than replaying the entries that it covers.
   const bool prefers_snapshot = applied_.lsn == 0 && status_.snapshot.lsn > 0;
   if (prefers_snapshot || !feed_.update_source(applied_, now)) {
     require_snapshot(false);
-    return next_election_check_time_;
+    return follower.next_check_time;
   }
-  if (applied_.lsn < status_.known_commit_lsn) next_election_check_time_ = now + kLagCheckInterval;
-  next_election_check_time_ = std::min({next_election_check_time_, consider_election(now)});
-  return next_election_check_time_;
+  if (applied_.lsn < status_.known_commit_lsn) follower.next_check_time = now + kLagCheckInterval;
+  const MonotonicTime lag_check_time = follower.next_check_time;
+  const MonotonicTime election_time = consider_election(follower, now);
+  if (!is_follower()) return std::min(lag_check_time, election_time);
+  return follower.next_check_time = std::min(follower.next_check_time, election_time);
 }
 
 void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& data,
@@ -88,7 +90,9 @@ void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& da
   if (data.state != FeedState::kCurrent) return;
   has_reached_feed_end_ = true;
   is_status_stale_ |= !is_caught_up_ || force_request_.has_value();
-  if (leaderless_since_ != MonotonicTime::max()) schedule_election_check();
+  const Follower* follower = std::get_if<Follower>(&role_);
+  if (follower != nullptr && follower->leaderless_since != MonotonicTime::max())
+    schedule_election_check();
 }
 
 // Applies one message that has arrived during a pause. Returns false if none is left.
@@ -140,7 +144,7 @@ void QuorumSession::require_snapshot(bool has_diverged) {
 }
 
 // Campaigns if it is this copy's turn. Otherwise returns when that will be.
-MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
+MonotonicTime QuorumSession::consider_election(Follower& follower, MonotonicTime now) {
   const bool may_force = force_request_ && force_request_->permits_election(now);
   const bool needs_all_non_members = !members_.has_seen_leader() && now < non_member_deadline_ &&
                                      !reach_injection_point("bug_elect_without_paused_non_member");
@@ -159,20 +163,20 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
     input.needs_all_non_members = needs_all_non_members;
     if (may_force) skip_unreadable_logs(input);
     guard_.restrict_election(input);
-    election = Election::plan(input);
+    election = plan_election(input);
   }
   if (!election) {
     if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;
-    leaderless_since_ = MonotonicTime::max();
-    return leaderless_since_;
+    follower.leaderless_since = MonotonicTime::max();
+    return follower.leaderless_since;
   }
-  leaderless_since_ = std::min(leaderless_since_, now);
+  follower.leaderless_since = std::min(follower.leaderless_since, now);
 
   const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
   // A preferred copy would otherwise keep taking the promises for elections that it cannot win.
   const Duration election_delay = may_force ? Duration::zero() : get_election_delay();
   MonotonicTime campaign_time =
-      std::max({backoff_end_, leaderless_since_ + election_delay,
+      std::max({backoff_end_, follower.leaderless_since + election_delay,
                 open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
   // A node that has yet to answer may hold later records, or know later members.
   if (election->get_epoch() > 1 && !members_.has_seen_leader() && members_.has_silent_peer() &&
@@ -185,19 +189,22 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
         std::max(campaign_time, feed_.get_progress_time() + kFeedWaitTimeout + election_delay);
   }
   if (now < campaign_time) return campaign_time;
+  return start_candidacy(*std::move(election), needs_all_non_members, now);
+}
 
+MonotonicTime QuorumSession::start_candidacy(Election election, bool needs_all_non_members,
+                                             MonotonicTime now) {
   feed_.stop();
-  role_ = Role::kCandidate;
-  leaderless_since_ = MonotonicTime::max();
-  last_used_epoch_ = election->get_epoch();
+  last_used_epoch_ = election.get_epoch();
   reach_injection_point("log_election_started");
-  candidacy_.emplace(context_, shard_id_, *std::move(election), now);
-  candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
-  if (needs_all_non_members && !candidacy_->get_election().get_non_members().empty()) {
+  MonotonicTime deadline = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
+  if (needs_all_non_members && !election.get_non_members().empty()) {
     non_member_deadline_ = std::min(non_member_deadline_, now + kNonMemberTimeout);
-    candidacy_deadline_ = std::min(candidacy_deadline_, non_member_deadline_);
+    deadline = std::min(deadline, non_member_deadline_);
   }
-  return candidacy_->renew_promise_leases(now);
+  role_ = Candidate{std::make_unique<Candidacy>(context_, shard_id_, std::move(election), now),
+                    deadline};
+  return std::get<Candidate>(role_).candidacy->renew_promise_leases(now);
 }
 
 // A forced recovery continues before an entry that no member can read. The member that has it then

@@ -16,32 +16,49 @@ constexpr Duration kFormerLeaderDelay = 100ms;
 
 }  // namespace
 
-MonotonicTime QuorumSession::poll_proposer(MonotonicTime now) {
-  if (candidacy_ && now >= candidacy_deadline_) {
-    reach_injection_point("log_election_timed_out");
-    ++election_timeout_count_;
-    become_follower("the election timed out");
-    return now;
-  }
-  if (!leadership_) return std::min(candidacy_deadline_, candidacy_->renew_promise_leases(now));
+MonotonicTime QuorumSession::poll_role(Candidate& candidate, MonotonicTime now) {
+  if (!check_election_deadline(candidate.deadline, now)) return now;
+  return std::min(candidate.deadline, candidate.candidacy->renew_promise_leases(now));
+}
 
+MonotonicTime QuorumSession::poll_role(Adopter& adopter, MonotonicTime now) {
+  if (!check_election_deadline(adopter.deadline, now)) return now;
+  const MonotonicTime deadline = adopter.leadership->poll(now, /*is_serving=*/false);
+  return check_leadership(*adopter.leadership) ? std::min(deadline, adopter.deadline) : now;
+}
+
+MonotonicTime QuorumSession::poll_role(StartingLeader& leader, MonotonicTime now) {
+  const MonotonicTime deadline = leader.leadership->poll(now, /*is_serving=*/false);
+  return check_leadership(*leader.leadership) ? deadline : now;
+}
+
+MonotonicTime QuorumSession::poll_role(Leader& leader, MonotonicTime now) {
   report_confirmation(now);
-  MonotonicTime deadline = leadership_->poll(now, is_leader());
-  if (candidacy_) deadline = std::min(deadline, candidacy_deadline_);
-  if (!leadership_->get_failure().empty()) [[unlikely]] {
-    become_follower(leadership_->get_failure());
-    return now;
-  }
-  if (handover_) [[unlikely]] {
-    const bool is_drained =
-        applied_.lsn == get_last_lsn() && !leadership_->get_read_confirmer().is_pending();
-    if (is_drained || now >= handover_->deadline) {
-      become_follower("it hands over", std::string(handover_->successor_name));
-      return now;
-    }
-    deadline = std::min(deadline, handover_->deadline);
-  }
-  return deadline;
+  const MonotonicTime deadline = leader.leadership->poll(now, /*is_serving=*/true);
+  if (!check_leadership(*leader.leadership)) return now;
+  if (!leader.handover) [[likely]]
+    return deadline;
+  const bool is_drained =
+      applied_.lsn == get_last_lsn() && !leader.leadership->get_read_confirmer().is_pending();
+  if (!is_drained && now < leader.handover->deadline)
+    return std::min(deadline, leader.handover->deadline);
+  become_follower("it hands over", std::string(leader.handover->successor_name));
+  return now;
+}
+
+bool QuorumSession::check_election_deadline(MonotonicTime deadline, MonotonicTime now) {
+  if (now < deadline) return true;
+  reach_injection_point("log_election_timed_out");
+  ++election_timeout_count_;
+  become_follower("the election timed out");
+  return false;
+}
+
+bool QuorumSession::check_leadership(const Leadership& leadership) {
+  if (leadership.get_failure().empty()) [[likely]]
+    return true;
+  become_follower(leadership.get_failure());
+  return false;
 }
 
 void QuorumSession::handle_prepare_result(ConnectionId connection, const PrepareResult& result) {
@@ -52,13 +69,14 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
   }
   const MonotonicTime now = context_.get_environment().get_time();
   if (is_leader()) {
-    leadership_->handle_prepare_result(connection, result, now);
+    get_leadership().handle_prepare_result(connection, result, now);
     is_status_stale_ = true;
     return;
   }
-  if (role_ != Role::kCandidate) return;
-  candidacy_->handle_prepare_result(connection, result);
-  const Election& election = candidacy_->get_election();
+  Candidate* candidate = std::get_if<Candidate>(&role_);
+  if (candidate == nullptr) return;
+  candidate->candidacy->handle_prepare_result(connection, result);
+  const Election& election = candidate->candidacy->get_election();
   if (const auto& non_member = election.get_conflicting_non_member())
     members_.consult_node(*non_member);
   if (election.get_outcome() == Election::Outcome::kLost) {
@@ -70,59 +88,64 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
   if (election.get_outcome() == Election::Outcome::kPending) return;
 
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
-  role_ = Role::kAdopting;
   guard_.record_won_election(election);
-  members_.record_won_election(candidacy_->get_start_time());
-  leadership_.emplace(context_, shard_id_, members_, guard_, election, now);
-  continue_adoption(now);
+  members_.get_detector().record_won_election(candidate->candidacy->get_start_time());
+  auto leadership =
+      std::make_unique<Leadership>(context_, shard_id_, members_, guard_, election, now);
+  role_ =
+      Adopter{nullptr, std::move(candidate->candidacy), std::move(leadership), candidate->deadline};
+  continue_adoption(std::get<Adopter>(role_), now);
 }
 
-void QuorumSession::continue_adoption(MonotonicTime now) {
-  const Election& election = candidacy_->get_election();
-  const Position end =
-      adopted_entries_ ? adopted_entries_->get_buffer().get_sealed_end() : applied_;
+void QuorumSession::continue_adoption(Adopter& adopter, MonotonicTime now) {
+  const Election& election = adopter.candidacy->get_election();
+  const Position end = adopter.entries ? adopter.entries->get_buffer().get_sealed_end() : applied_;
   const Position adopted_end = election.get_adopted_end();
   if (end.lsn < adopted_end.lsn && election.adopts_snapshot()) {
-    if (election.adopts_obsolete_log()) candidacy_->announce_adopted_log();
+    if (election.adopts_obsolete_log()) adopter.candidacy->announce_adopted_log();
     become_follower("it has to load the adopted snapshot first");
     return require_snapshot(false);
   }
   if (end.lsn < adopted_end.lsn) {
-    context_.send(candidacy_->get_connection(election.get_source_index()), shard_id_,
+    context_.send(adopter.candidacy->get_connection(election.get_source_index()), shard_id_,
                   ReadRequest{election.get_epoch(), end, adopted_end.lsn});
-    candidacy_deadline_ = now + extend_timeout(kReadTimeout, election_timeout_count_);
+    adopter.deadline = now + extend_timeout(kReadTimeout, election_timeout_count_);
     return;
   }
   if (end != adopted_end) {
-    candidacy_->announce_adopted_log();
+    adopter.candidacy->announce_adopted_log();
     become_follower("its state is not a prefix of the adopted log");
     return require_snapshot(true);
   }
-  if (!adopted_entries_) {
-    adopted_entries_ =
+  create_adopted_entries(adopter).adopt_history(election.get_adopted_history());
+  adopter.leadership->start_epoch(std::move(adopter.entries), now);
+  role_ = StartingLeader{std::move(adopter.leadership)};
+  if (reach_injection_point("bug_serve_before_epoch_commit")) start_serving();
+}
+
+// Returns adopter.entries, which it creates if needed.
+Replicator& QuorumSession::create_adopted_entries(Adopter& adopter) {
+  if (!adopter.entries) {
+    adopter.entries =
         std::make_unique<Replicator>(context_, clock_, members_, shard_id_, proposer_, applied_);
   }
-  adopted_entries_->adopt_history(election.get_adopted_history());
-  leadership_->start_epoch(std::move(adopted_entries_), now);
-  replicator_ = leadership_->get_replicator();
-  candidacy_.reset();
-  role_ = Role::kStarting;
-  if (reach_injection_point("bug_serve_before_epoch_commit")) start_serving();
+  return *adopter.entries;
 }
 
 void QuorumSession::handle_read_result(ConnectionId connection, const ReadResult& result,
                                        std::string_view entries) {
-  if (role_ != Role::kAdopting) return;
-  const Election& election = candidacy_->get_election();
-  const auto get_end_lsn = [this] {
-    return adopted_entries_ ? adopted_entries_->get_buffer().get_last_lsn() : applied_.lsn;
+  Adopter* adopter = std::get_if<Adopter>(&role_);
+  if (adopter == nullptr) return;
+  const Election& election = adopter->candidacy->get_election();
+  const auto get_end_lsn = [&] {
+    return adopter->entries ? adopter->entries->get_buffer().get_last_lsn() : applied_.lsn;
   };
   if (result.epoch != election.get_epoch() || result.previous_lsn != get_end_lsn() ||
-      connection != candidacy_->get_connection(election.get_source_index())) {
+      connection != adopter->candidacy->get_connection(election.get_source_index())) {
     return;
   }
   if (result.outcome != ReadOutcome::kSucceeded) {
-    if (result.outcome != ReadOutcome::kUnavailable) candidacy_->announce_adopted_log();
+    if (result.outcome != ReadOutcome::kUnavailable) adopter->candidacy->announce_adopted_log();
     become_follower("it cannot read the adopted log");
     if (result.outcome == ReadOutcome::kUnavailable) return;
     return require_snapshot(result.outcome == ReadOutcome::kDiverged);
@@ -138,49 +161,55 @@ void QuorumSession::handle_read_result(ConnectionId connection, const ReadResult
       continue;
     }
     reach_injection_point("log_uncommitted_entry_adopted");
-    if (!adopted_entries_) {
-      adopted_entries_ =
-          std::make_unique<Replicator>(context_, clock_, members_, shard_id_, proposer_, applied_);
-    }
-    adopted_entries_->adopt_entry(*entry);
+    create_adopted_entries(*adopter).adopt_entry(*entry);
   }
-  continue_adoption(context_.get_environment().get_time());
+  continue_adoption(*adopter, context_.get_environment().get_time());
 }
 
 void QuorumSession::handle_append_result(ConnectionId connection, const AppendResult& result) {
-  if (replicator_ == nullptr) return;
-  const Lsn previous_offerable_lsn = replicator_->get_offerable_lsn();
-  if (replicator_->handle_append_result(connection, result,
-                                        context_.get_environment().get_time())) {
+  Replicator* replicator = find_replicator();
+  if (replicator == nullptr) return;
+  const Lsn previous_offerable_lsn = replicator->get_offerable_lsn();
+  if (replicator->handle_append_result(connection, result, context_.get_environment().get_time())) {
     if (is_leader()) [[likely]] {
-      set_applied(std::max(applied_, replicator_->get_commit_position()));
+      set_applied(std::max(applied_, replicator->get_commit_position()));
       listener_.handle_commit(applied_.lsn);
     } else {
       start_serving();
     }
   }
   if (!is_leader()) return;
-  replicator_->release_entries();
-  const Lsn offerable_lsn = replicator_->get_offerable_lsn();
+  replicator->release_entries();
+  const Lsn offerable_lsn = replicator->get_offerable_lsn();
   if (offerable_lsn > previous_offerable_lsn) listener_.handle_offer_available(offerable_lsn);
 }
 
 void QuorumSession::start_serving() {
-  const EntryBuffer& buffer = replicator_->get_buffer();
+  StartingLeader& starting = std::get<StartingLeader>(role_);
+  const Replicator& replicator = *starting.leadership->get_replicator();
+  const EntryBuffer& buffer = replicator.get_buffer();
   std::string_view entries = buffer.read_after(applied_.lsn, std::string_view::npos).bytes;
   while (const std::optional<EntryView> entry = parse_entry(entries)) {
     entries.remove_prefix(entry->bytes.size());
     if (!apply_entry(*entry)) return become_follower("it was told not to campaign");
   }
   log_info("shard {} is led by this node in epoch {} from lsn {}", shard_id_,
-           replicator_->get_epoch(), applied_.lsn);
-  role_ = Role::kLeader;
+           replicator.get_epoch(), applied_.lsn);
+  role_ = Leader{std::move(starting.leadership)};
   failed_election_count_ = election_timeout_count_ = 0;
   force_request_.reset();
   is_caught_up_ = true;
-  leadership_->handle_members_changed();
+  get_leadership().handle_members_changed();
   listener_.handle_leadership_started();
   is_status_stale_ = true;
+}
+
+void QuorumSession::release_leases(const std::string& successor_name) {
+  if (Leadership* leadership = find_leadership()) {
+    leadership->release(successor_name);
+  } else if (const Candidate* candidate = std::get_if<Candidate>(&role_)) {
+    candidate->candidacy->release_promises();
+  }
 }
 
 void QuorumSession::become_follower(std::string_view reason, const std::string& successor_name) {
@@ -188,26 +217,18 @@ void QuorumSession::become_follower(std::string_view reason, const std::string& 
   const bool was_leader = is_leader();
   if (was_leader) {
     log_info("shard {} is no longer led by this node after epoch {}: {}", shard_id_,
-             replicator_->get_epoch(), reason);
-    own_checksums_ = replicator_->list_uncommitted_checksums();
+             get_replicator().get_epoch(), reason);
+    own_checksums_ = get_replicator().list_uncommitted_checksums();
     backoff_end_ = now + kFormerLeaderDelay;
   } else {
     log_debug("shard {} gave up epoch {}: {}", shard_id_, last_used_epoch_, reason);
     failed_election_count_ = std::min(failed_election_count_ + 1, kMaxBackoffSteps);
     backoff_end_ = now + context_.generate_delay(failed_election_count_ * kBackoffStep);
   }
-  if (leadership_) {
-    last_used_epoch_ = leadership_->get_last_used_epoch();
-    leadership_->release(successor_name);
-  } else {
-    candidacy_->release_promises();
-  }
-  role_ = Role::kFollower;
-  replicator_ = nullptr;
-  leadership_.reset();
-  candidacy_.reset();
-  adopted_entries_.reset();
-  handover_.reset();
+  if (const Leadership* leadership = find_leadership())
+    last_used_epoch_ = leadership->get_last_used_epoch();
+  release_leases(successor_name);
+  role_ = Follower{};
   // A proposer that can send but not receive must not campaign again on old statuses.
   members_.invalidate_statuses();
   status_.has_live_leader &= !was_leader;

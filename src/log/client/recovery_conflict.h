@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "log/client/election.h"
+#include "log/client/quorum_rules.h"
 
 namespace keelkv::log {
 

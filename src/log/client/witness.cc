@@ -6,12 +6,6 @@
 #include "base/logging.h"
 
 namespace keelkv::log {
-namespace {
-
-// A member answers twice a second, and an observation outlasts a silence of one second.
-constexpr Duration kMaxUnobservedRunTime = 2s;
-
-}  // namespace
 
 Witness::Witness(ClientContext& context, ShardId shard_id, ProposerId proposer)
     : context_(context), proposer_(proposer), store_(context.get_options().witness_store) {
@@ -67,26 +61,6 @@ void Witness::record_members(std::vector<WitnessedMember> members) {
 
 bool Witness::has_own_record() const {
   return has_earlier_record_ && record_.cluster_id == context_.get_cluster_id();
-}
-
-bool have_clocks_agreed(const Observation& earlier, const Observation& current) {
-  // Any allowance for drift would grow with the outage, and hide a revert by as much.
-  const Duration node_duration = current.reading.node_time - earlier.reading.node_time;
-  const bool has_missed_time =
-      node_duration > current.arrival_time - earlier.reading.request_time + kMaxMissedTime ||
-      node_duration < current.reading.request_time - earlier.arrival_time - kMaxMissedTime;
-  return earlier.reading.incarnation == current.reading.incarnation &&
-         (!has_missed_time || reach_injection_point("bug_ignore_missed_time_of_witness"));
-}
-
-bool has_observed_stop(const Observation& earlier, const LogStatus& status,
-                       const Observation& current) {
-  const Duration unobserved_time = status.previous_stop_time - earlier.reading.node_time;
-  const bool has_stopped_in_time =
-      (unobserved_time >= Duration::zero() && unobserved_time <= kMaxUnobservedRunTime) ||
-      reach_injection_point("bug_ignore_stop_time");
-  return earlier.reading.incarnation == status.incarnation && status.leader_epoch == 0 &&
-         has_stopped_in_time && have_clocks_agreed(earlier, current);
 }
 
 }  // namespace keelkv::log

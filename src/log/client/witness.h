@@ -48,13 +48,4 @@ class Witness {
   WitnessSlot* slot_ = nullptr;
 };
 
-// Returns true if the local and the member's elapsed-time clock have counted the same, within
-// kMaxMissedTime, between the two answers.
-bool have_clocks_agreed(const Observation& earlier, const Observation& current);
-
-// Returns true if the process of a restarted member has ended while `earlier` still observed it,
-// and neither machine has missed time since. `status` and `current` come from the new process.
-bool has_observed_stop(const Observation& earlier, const LogStatus& status,
-                       const Observation& current);
-
 }  // namespace keelkv::log

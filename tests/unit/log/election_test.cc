@@ -1,6 +1,6 @@
-#include "log/client/election.h"
-
 #include <gtest/gtest.h>
+
+#include "log/client/election_planner.h"
 
 namespace keelkv::log {
 namespace {
@@ -26,7 +26,7 @@ class ElectionTest : public testing::Test {
       status.state.voting_incarnation = incarnation;
       if (members[index] != '-') input.reports[index] = &status;
     }
-    return Election::plan(input);
+    return plan_election(input);
   }
 
   Election::Outcome promise(Election& election, std::size_t index) {
@@ -93,10 +93,9 @@ TEST_F(ElectionTest, MovedMemberSupersedesAnyLaterGenerationOfFormerNode) {
   plan("vvv");
   const NodeAddress node{"log-b2", "b"};
   const LogStatus learner{.incarnation = 400};
-  const Election election = *Election::plan({.membership = make_membership(),
-                                             .reports = {&statuses_[0], nullptr, &statuses_[2]},
-                                             .replacement_node = &node,
-                                             .replacement_status = &learner});
+  const Election election = *plan_member_move(
+      {.membership = make_membership(), .reports = {&statuses_[0], nullptr, &statuses_[2]}}, node,
+      &learner);
   const Member& moved = election.get_prepare().proposed_membership[1];
   EXPECT_EQ(moved.node, node);
   EXPECT_TRUE(supersedes(moved, {{"log-b", "b"}, 201, election.get_epoch() + 1}));

@@ -27,7 +27,7 @@ TEST(MemberTracker, ComparesStatusesThatPrecedeClusterIdWithThatId) {
     context.set_cluster_id("own");
     status.cluster_id = "own";
     tracker.record_status(3, status);
-    EXPECT_EQ(tracker.has_misidentified_cluster(), majority_id != "own");
+    EXPECT_EQ(tracker.get_identifier().has_misidentified_cluster(), majority_id != "own");
   }
 }
 
