@@ -19,6 +19,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [gray-failures.md](gray-failures.md): A primary is handed over when it reaches the log nodes much more slowly than its replicas do.
 - [futile-handovers.md](futile-handovers.md): The controller remembers the delays for which a handover gained nothing, and those that an operator has accepted.
 - [lsn-and-epoch-types.md](lsn-and-epoch-types.md): LSNs and epochs are distinct types that still convert to integers.
+- [durable-witness.md](durable-witness.md): Data nodes keep their evidence about the logs across restarts, so two sites recover by themselves and a resumed member is recognized.
 
 ## Storage and snapshots
 

@@ -38,7 +38,7 @@ None of the rejected options was built, so their costs are estimates from the co
 ## Measurements
 
 `bench/request_cost.py` gives the user CPU time of one pipelined request. These are the medians of four alternating runs, at a load average of 120 on 32 cores.
-Runs of one build differed by up to 25%, so only the primary's own site shows a clear gain, and the direct rows show no loss.
+Runs of one build differed by up to 25%.
 
 | Address | `SET`, 0.4.0 | `SET` | `GET`, 0.4.0 | `GET` |
 |---|---|---|---|---|
@@ -46,8 +46,17 @@ Runs of one build differed by up to 25%, so only the primary's own site shows a 
 | Site of the primary | 1,053 ns | 833 ns | 520 ns | 416 ns |
 | Another site, without the replay | 1,077 ns | 934 ns | 563 ns | 553 ns |
 
-The target was 20% less on a site address. The primary's own site reaches it, and another site does not: its request is still parsed on two nodes.
-There the gateway only stopped hashing the key and reading the clock, which takes about 40 ns.
+**An idle machine did not confirm that gain.** These are three alternating runs each on a 32-vCPU EPYC guest without steal, at 90192ce0:
+
+| Address | `SET`, 0.4.0 | `SET` | `GET`, 0.4.0 | `GET` |
+|---|---|---|---|---|
+| Direct | 562, 552, 600 ns | 545, 590, 650 ns | 252, 262, 260 ns | 270, 288, 280 ns |
+| Site of the primary | 912, 858, 1,070 ns | 915, 828, 825 ns | 478, 483, 495 ns | 545, 478, 440 ns |
+| Another site, without the replay | 875, 890, 927 ns | 870, 1,007, 895 ns | 552, 512, 515 ns | 508, 490, 473 ns |
+
+The mean of the site rows went from 704 to 701 ns in the median, so **the target of 20% less is missed**. A direct `GET` takes about 20 ns more in every run. The figures from the busy machine were noise.
+
+A request from another site is still parsed on two nodes. There the gateway only stopped hashing the key and reading the clock, which takes about 40 ns.
 In a profile of the primary's site, the bookkeeping of a `GET` for a resend takes about 130 ns, and its copies up to 40 ns.
 
 ## What went wrong

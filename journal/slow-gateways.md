@@ -43,3 +43,14 @@ On an idle machine, the site's writes keep one more round trip between sites. A 
 **Tests.** `SlowNodeTest.*`, `SlowDisk.*`, `tests/fault/test_slow_nodes.py`.
 
 **Not detected.** A node whose workers are starved while its lease thread runs on time, and a slow node whose site has no log node that answers it.
+
+## On an idle machine
+
+Three alternating runs of `bench/slow_node.py` on a 32-vCPU EPYC guest without steal, at 90192ce0. One data node runs a tenth of the time. No request failed.
+
+| Write p99 of that site's clients | Before the fault | In its second half | In the worst 0.25 s of that half | `status` |
+|---|---|---|---|---|
+| 0.4.0 | 3.0 ms | 93 ms in each run | 94 ms | No problem |
+| Now | 3.0-3.1 ms | 4.8 ms in each run | 6.0, 7.2, 7.3 ms | Names the node |
+
+That is 1.56 to 1.59 times the undisturbed figure, so **the target of 1.5 is missed**. The site has one data node, so its clients move to another site and pay a further round trip of 2 ms. A site with a second data node was not measured.

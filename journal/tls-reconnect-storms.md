@@ -40,3 +40,15 @@ Those clients offer no tickets. The changes were not measured one by one.
 
 **Cost.** A ticket for each handshake, and one branch for each read. A client beyond `max_clients` gets its error with its first command or after 2 s, and no longer at once.
 Applications that keep retrying at the limit compete with the operator for the reserve, each for one handshake.
+
+## On an idle machine
+
+Three alternating runs of `bench/tls_storm.py` on a 32-vCPU EPYC guest without steal, at 90192ce0.
+
+| | All 12,000 clients connect in | Other clients' write p99 before | In the storm | In its worst 0.5 s |
+|---|---|---|---|---|
+| 0.4.0 | 12.3, 12.3, 13.0 s | 2.8-2.9 ms | 9.9, 8.2, 8.3 ms | 30, 26, 21 ms |
+| Now | 12.4, 13.0, 12.0 s | 2.8 ms | 11.3, 7.4, 5.6 ms | 18, 19, 18 ms |
+
+**This run does not separate the releases.** No client timed out in either, so the queue never grew to the 2 s at which 0.4.0 collapses. The benchmark's own clients probably set the rate.
+The collapse and its fix show only where the node is short of CPU time, as in the runs above and in the regression script. The other clients' p99 rises 2.0 to 4.1 times, so **the target of 2 is missed**. The cause was not traced.
