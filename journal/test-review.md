@@ -278,6 +278,9 @@ Moved files, renamed types and scripts that only lost their mark as an expected 
 | The recorder and the slot checker accept `UNBLOCKED` as a refusal | **Weaker** | They accept it for any request. Only a blocking pop may get it. |
 | `test_isolated_replica_gives_no_answer_about_a_passed_deadline` expects two refused reads in the default read mode | **Weaker** | The old assertions remain for `lease`, and for a suspension. The other three faults should still send all `EXPIRED_READS`. The refusal of a key without a deadline is the intended cost of a security fix. |
 | The tests of a damaged archive object damage it between two backups | **Weaker** | Only the model test still damages a log object under a running backup, and nothing checks the metric `failing` for it. Deleting the parity first would allow both. |
+| `LostCommit`, `Suspension` and three other scenarios run without witnesses | As strict for each rule, **weaker for the combination** | The witness also removes waits, and `LostCommitWithAllRules` lacks it too. Their correct runs should be repeated with it. |
+| Two tests of `test_crashes.py` reboot the returning data nodes | **Weaker, by design** | A plain kill no longer makes the shards wait; see below. |
+| `test_copy_with_later_commit_blocks_election` wipes the data nodes | As strict | Their witnesses would otherwise block the election instead. |
 | The backup model's records always have a digest prefix | **Weaker** | Archives of releases 0.2 and 0.3 have none, and the code for them remains. Only the stored archives cover it. Some seeds should omit the prefix. |
 | `previous_release_password_change_makes_scan_skip_keys` runs with 0.4.0 | The same assertions, **too lenient** | Its trigger is gone, and it still accepts `invalid cursor`, which the manual no longer allows there. |
 | Two `ShardClockTest` cases use 45 and 60 ms instead of 900 and 1,100 ms; two restore scripts step both clocks | As strict for the new limit | One step no longer makes the time unknown, which new unit tests cover. No restore is tested after such a step. |
@@ -295,5 +298,8 @@ Moved files, renamed types and scripts that only lost their mark as an expected 
 | The regression scripts use the harness's parser and clocks | As strict | A truncated reply now counts as none. |
 | CI overlaps its stages; clang-tidy 22 has four more checks disabled | As strict | Each stage's status counts, and no timeout changed. Version 19 had no such `bugprone` checks. |
 
-No promise in `docs/developers/guarantees.md` was narrowed. Two changes bear on it. Two clocks that have never agreed are refused above 50 ms instead of 1 s, in return for more exact lifetimes.
+One promise in `docs/developers/guarantees.md` was narrowed. Release 0.4 kept the writes after every revert of a disk and shared memory that no data node had observed, because it waited. With [the witness](durable-witness.md), an image in which the log process last ran
+when a data node stopped loses them, even if that data node was only killed. That is the price of two sites that recover by themselves; without `has_observed_stop()`, they would wait as before.
+
+Two other changes bear on the page. Two clocks that have never agreed are refused above 50 ms instead of 1 s, in return for more exact lifetimes.
 And a waiting pop can get `UNBLOCKED` in a rolling upgrade, which "fails no write".
