@@ -20,7 +20,7 @@ the needless quarantine then left two members damaged.
 
 ## Tests
 
-`LostCommit.MemberQuarantinesCommitsThatAreOlderThanHistoryOfLeader` and the script `old_holder_is_not_quarantined_after_64_epochs`.
+`UnwitnessedLoss.MemberQuarantinesCommitsThatAreOlderThanHistoryOfLeader` and the script `old_holder_is_not_quarantined_after_64_epochs`.
 
 ## Cost
 

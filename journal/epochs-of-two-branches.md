@@ -21,7 +21,7 @@ snapshots by position, and refuses one of an epoch that precedes its own commits
 
 ## Tests
 
-`LostCommit.ElectionAfterRevertOutranksEpochsOfMissingMember` and `ForcedRecoveryOutranksEpochFromWrongClock`;
+`UnwitnessedLoss.ElectionAfterRevertOutranksEpochsOfMissingMember` and `LostCommit.ForcedRecoveryOutranksEpochFromWrongClock`;
 `StorageTest.SnapshotsAreOrderedByEpochBeforeLsn`; the scripts
 `returning_member_overrules_forced_recovery`, `wrong_clock_epoch_overrules_forced_recovery`, `returning_holder_overrules_writes_after_revert` and `replica_serves_discarded_log_after_forced_recovery`.
 

@@ -11,4 +11,4 @@ has the log. They are left out for a member that has followed a later leader, wh
 
 **Cost.** One setting for each removed shard while a log node is down. Release 0.3 preserves it, and its log nodes understand the message.
 
-**Tests.** `LostCommit.DeletionOfRemovedLogQuarantinesLostRecords` in the simulator, and `tests/regression/log/removed_shard_discards_left_out_writes.py`.
+**Tests.** `UnwitnessedLoss.DeletionOfRemovedLogQuarantinesLostRecords` in the simulator, and `tests/regression/log/removed_shard_discards_left_out_writes.py`.

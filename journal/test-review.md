@@ -275,14 +275,14 @@ Moved files, renamed types and scripts that only lost their mark as an expected 
 
 | Edit | Verdict | Reason, or what would make it as strict |
 |---|---|---|
-| The recorder and the slot checker accept `UNBLOCKED` as a refusal | **Weaker** | They accept it for any request. Only a blocking pop may get it. |
-| `test_isolated_replica_gives_no_answer_about_a_passed_deadline` expects two refused reads in the default read mode | **Weaker** | The old assertions remain for `lease`, and for a suspension. The other three faults should still send all `EXPIRED_READS`. The refusal of a key without a deadline is the intended cost of a security fix. |
-| The tests of a damaged archive object damage it between two backups | **Weaker** | Only the model test still damages a log object under a running backup, and nothing checks the metric `failing` for it. Deleting the parity first would allow both. |
-| `LostCommit`, `Suspension` and three other scenarios run without witnesses | As strict for each rule, **weaker for the combination** | The witness also removes waits, and `LostCommitWithAllRules` lacks it too. Their correct runs should be repeated with it. |
+| The recorder and the slot checker accept `UNBLOCKED` as a refusal | Weaker, **restored** | They accepted it for any request. Now only a blocking pop outside a transaction may get it, and `BLMOVE` may not. |
+| `test_isolated_replica_gives_no_answer_about_a_passed_deadline` expects two refused reads in the default read mode | Weaker, **restored** on safety | Every case sends all `EXPIRED_READS` again. In those three, a queued command may be refused, and `EXEC` must then abort. The refusal of a key without a deadline remains, as the intended cost of a security fix. |
+| The tests of a damaged archive object damage it between two backups | Weaker, **restored** | A log object and a snapshot are again damaged under a running backup, together with their parity. `failing` is checked while the data nodes are down, since the backup otherwise ends it with a snapshot. |
+| `LostCommit`, `Suspension` and three other scenarios run without witnesses | As strict for each rule, weaker for the combination, **mostly restored** | The witness also removes waits, so the correct runs of both suites are repeated with it, and `LostCommitWithAllRules` has it. Two of them then report the reverted member as damaged instead of recovering. The six of `UnwitnessedLoss` need a loss that the witness prevents. They and the three other scenarios **still run only without it**. |
 | Two tests of `test_crashes.py` reboot the returning data nodes | **Weaker, by design** | A plain kill no longer makes the shards wait; see below. |
 | `test_copy_with_later_commit_blocks_election` wipes the data nodes | As strict | Their witnesses would otherwise block the election instead. |
-| The backup model's records always have a digest prefix | **Weaker** | Archives of releases 0.2 and 0.3 have none, and the code for them remains. Only the stored archives cover it. Some seeds should omit the prefix. |
-| `previous_release_password_change_makes_scan_skip_keys` runs with 0.4.0 | The same assertions, **too lenient** | Its trigger is gone, and it still accepts `invalid cursor`, which the manual no longer allows there. |
+| The backup model's records always have a digest prefix | Weaker, **restored** for 10 seeds instead of 60 | `ReportedTimesStayRestorableWithoutDigestPrefixes` has the records of releases 0.2 and 0.3. Only it may get the refusal of unverified timestamps. After `--allow-later-writes`, the keys must be exact unless the seed has wrong timestamps. |
+| `previous_release_password_change_makes_scan_skip_keys` runs with 0.4.0 | Too lenient, **now stricter** | It accepted `invalid cursor`, which the manual no longer allows there. Now any error fails it. |
 | Two `ShardClockTest` cases use 45 and 60 ms instead of 900 and 1,100 ms; two restore scripts step both clocks | As strict for the new limit | One step no longer makes the time unknown, which new unit tests cover. No restore is tested after such a step. |
 | Other archive tests delete the parity or the catalog's copy, or count the parity separately | As strict | The model test also damages the catalog, and `busy_backup_never_verifies_snapshots` needs both of its conditions. |
 | Four cases of tokens in a whole restore are replaced | Stricter | The new test has eight cases, and one right result for each. |
@@ -290,7 +290,7 @@ Moved files, renamed types and scripts that only lost their mark as an expected 
 | `test_only_the_peer_port_recovers_the_system_log`, the simulator's `KEELKV AUTH`, `removed_nodes_keep_deleted_user`, `finalization_forgets_old_backup` | Stricter | The first two had required or excused the bug. |
 | `forwarded_publisher_is_applied_without_message` exceeds `max_memory` instead of returning `OOM` from a script | As strict | The old trigger was itself a bug. |
 | The upgrade tests and scripts start from 0.4.0 | As strict or stricter | The rolling upgrade has site clients, and excuses no write. `test_rules_name_new_commands_only_after_finalization` no longer asserts that a new command exists, but always checks three flags. |
-| `unfinalized_cluster_restores_later_write` is deleted | **Weaker** | The writer of a padded size is gone, but `has_padded_size()` still reads it from older archives, and has no test. A unit test with such an entry would do. |
+| `unfinalized_cluster_restores_later_write` is deleted | Weaker, **restored** for the reader | The writer of a padded size is gone, but `has_padded_size()` still reads it from older archives. `Entry.PaddedSizeDisputesTimeAndKeepsRecords` tests that. No test restores such an archive. |
 | Six more scripts, five unit or simulator tests and parts of four others are deleted | Tests of deleted code | They wrote cluster version 1 or 2, or ran beside 0.2 or 0.3. The backup model still covers log nodes without a cluster ID. |
 | Five scripts with disks or tokens of 0.3.0 use stored bytes | As strict | The cases of a rolling upgrade from 0.3.0 are gone with that upgrade. |
 | Several tests pass `--without-backup` or `--close-site-addresses` | As strict | Other tests check both refusals. |

@@ -178,6 +178,7 @@ def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster, suspend
         assert client.execute("PEXPIRETIME", "new lock") >= start_ms + 30_000 - 2
 
 
+REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY"}
 EXPIRED_READS = [
     [("GET", "{a}session")],
     [("EXISTS", "{a}session")],
@@ -192,6 +193,13 @@ EXPIRED_READS = [
     [("EVAL_RO", "return redis.pcall('GET', '{a}session')", 1, "{a}profile")],
     [("MULTI",), ("GET", "{a}profile"), ("GET", "{a}session"), ("EXEC",)],
 ]
+
+
+def read_reply_or_error(connection, command):
+    try:
+        return connection.execute(*command)
+    except ReplyError as error:
+        return error
 
 
 def write_expiring_data(cluster, lifetime_ms):
@@ -223,18 +231,21 @@ def test_isolated_replica_gives_no_answer_about_a_passed_deadline(start_cluster,
         if fault == "suspended":
             cluster.get_clocks(node).wall.stop()
             cluster.get_clocks(node).elapsed.stop()
-        elif read_mode == "confirmed":
-            # The step looks like a suspension, so the node does not trust its users either.
+        # A step looks like a suspension, so the node does not trust its users either.
+        refuses_all_reads = read_mode == "confirmed" and fault != "suspended"
+        for commands in EXPIRED_READS:
+            *queue_replies, last_reply = [read_reply_or_error(replica, item) for item in commands]
+            errors = [reply for reply in queue_replies if isinstance(reply, ReplyError)]
+            assert refuses_all_reads or not errors, commands
+            assert all(error.code in REFUSAL_CODES for error in errors), errors
+            assert isinstance(last_reply, ReplyError), (commands, last_reply)
+            assert last_reply.code in ({"EXECABORT"} if errors else REFUSAL_CODES), commands
+        if refuses_all_reads:
             for key in ("{a}session", "{a}profile"):
                 with pytest.raises(ReplyError, match="^(MOVED|CLUSTERDOWN)"):
                     replica.execute("GET", key)
-            return
-        for *queued_commands, last_command in EXPIRED_READS:
-            for command in queued_commands:
-                replica.execute(*command)
-            with pytest.raises(ReplyError, match="^(MOVED|CLUSTERDOWN|READONLY)"):
-                replica.execute(*last_command)
-        assert replica.execute("GET", "{a}profile") == "kept"
+        else:
+            assert replica.execute("GET", "{a}profile") == "kept"
 
 
 @pytest.mark.parametrize("offset_s", [HOUR_S, -HOUR_S])

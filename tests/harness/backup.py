@@ -114,4 +114,4 @@ def count_keys(cluster: LocalCluster) -> int:
 def delete_parity(directory: Path) -> None:
     """Leaves each object of a directory archive without a second copy."""
     for path in directory.glob("shard-*/parity-*/*"):
-        path.unlink()
+        path.unlink(missing_ok=True)

@@ -33,7 +33,9 @@ from history.registers import DEFAULT_TYPE_NAMES, EXPIRY_MS, REGISTER_TYPES, Com
 
 # The errors that docs/developers/clients.md allows. Any other, even ASK or TRYAGAIN, is a
 # violation.
-REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT", "UNBLOCKED"}
+REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT"}
+# Only these commands of the workload may also be refused with UNBLOCKED.
+BLOCKING_POPS = {"BLPOP", "BZPOPMAX"}
 UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
 # A key is replaced after this many answered operations, which bounds the search per key.
 OPERATIONS_PER_KEY = 300
@@ -88,7 +90,8 @@ class View:
 def classify_replies(request: Request, replies: list[Any]) -> tuple[Outcome, Any]:
     last_reply = replies[-1]
     if isinstance(last_reply, ReplyError):
-        if last_reply.code in REFUSAL_CODES:
+        is_blocking_pop = request.commands[-1][0] in BLOCKING_POPS
+        if last_reply.code in REFUSAL_CODES or (is_blocking_pop and last_reply.code == "UNBLOCKED"):
             return Outcome.REFUSED, last_reply.message
         is_unknown = last_reply.code in UNKNOWN_OUTCOME_CODES
         return Outcome.UNKNOWN if is_unknown else Outcome.INVALID, last_reply.message

@@ -303,6 +303,54 @@ def test_log_object_without_a_copy_is_reported_until_it_is_put_back(
         wait_until(lambda: backup.read_metric("damaged_shards") == 0, "the damage is gone")
 
 
+def damage_until_reported(backup, directory, path, is_deleted):
+    """Repeats the damage, since `backup` may write the parity again and then repair the object."""
+    corrupt_contents = path.read_bytes()[::-1]
+
+    def is_reported_or_damage_again():
+        if backup.read_metric("damaged_shards") == 1:
+            return True
+        delete_parity(directory)
+        if is_deleted:
+            path.unlink(missing_ok=True)
+        else:
+            path.write_bytes(corrupt_contents)
+        return False
+
+    wait_until(is_reported_or_damage_again, "a metric shows the damage")
+
+
+@pytest.mark.parametrize("is_deleted", [True, False], ids=["deleted", "corrupt"])
+def test_running_backup_fails_from_the_damage_of_a_log_object_until_a_snapshot(
+    cluster, directory, archive, is_deleted
+):
+    write_keys(cluster, "key")
+    # The next backup starts another parity group, and so has no copy of this object in memory.
+    run_backup_once(cluster, archive)
+    path = min(directory.glob("shard-0/log/*"))
+    contents = path.read_bytes()
+    data_nodes = ("data-a1", "data-b1", "data-c1")
+    with run_backup(cluster, archive) as backup:
+        wait_until_archived(archive)
+        # No data node can now take the snapshot that ends the failure.
+        cluster.kill_nodes(*data_nodes)
+        wait_until(lambda: not backup.read_metric("failing"), "the backup needs no data node")
+        damage_until_reported(backup, directory, path, is_deleted)
+        wait_until(lambda: backup.read_metric("failing"), "the backup fails")
+        assert "missing or corrupt" in run_tool("backup", "status", *archive, check=False).stderr
+        assert "missing or corrupt" in run_tool("restore", *archive, "--check", check=False).stderr
+        assert backup.read_metric("failing")
+
+        cluster.start_nodes(*data_nodes)
+        wait_until_archived(archive)
+        wait_until(lambda: not backup.read_metric("failing"), "the backup works again")
+        assert count_archived_keys(archive) == 20
+        assert backup.read_metric("damaged_shards") == 1
+
+        path.write_bytes(contents)
+        wait_until(lambda: backup.read_metric("damaged_shards") == 0, "the damage is gone")
+
+
 def test_damaged_snapshot_is_copied_again(cluster, directory, archive):
     write_keys(cluster, "key")
     cluster.run_cluster("snapshot")
@@ -312,6 +360,10 @@ def test_damaged_snapshot_is_copied_again(cluster, directory, archive):
     delete_parity(directory)
     with run_backup(cluster, archive):
         wait_until(path.exists, "the object is written again")
+        wait_until_archived(archive)
+        delete_parity(directory)
+        path.unlink()
+        wait_until(path.exists, "the running backup writes the object again")
         wait_until_archived(archive)
     assert count_archived_keys(archive) == 20
 

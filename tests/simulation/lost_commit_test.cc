@@ -1,14 +1,12 @@
 // This file tests machines that are reverted with their memory, and second faults that lose
 // committed records.
-#include "simulation/log_scenario.h"
+#include "simulation/optional_witness_scenario.h"
 
 namespace keelkv::simulation {
 namespace {
 
-class LostCommit : public MutatedLogScenario {
+class LostCommit : public OptionalWitnessScenario {
  protected:
-  LostCommit() { has_witnesses_ = false; }
-
   // Leaves a second of commits on log-a1 alone, which is down. Log-b1 is reverted, and still down.
   void lose_commits_on_reverted_member() {
     get_log_node(kSiteC).kill();
@@ -105,7 +103,10 @@ class LostCommit : public MutatedLogScenario {
   log::Position lost_commit_;
 };
 
-TEST_P(LostCommit, ReturningMemberQuarantinesLostRecords) {
+// These scenarios need an election that loses commits, which a witness would prevent.
+class UnwitnessedLoss : public LostCommit {};
+
+TEST_P(UnwitnessedLoss, ReturningMemberQuarantinesLostRecords) {
   start_with_bug("bug_delete_conflicting_log");
   hide_restarts();
   lose_commits_on_reverted_member();
@@ -120,7 +121,7 @@ TEST_P(LostCommit, ReturningMemberQuarantinesLostRecords) {
   require_quarantine();
 }
 
-TEST_P(LostCommit, DeletionOfRemovedLogQuarantinesLostRecords) {
+TEST_P(UnwitnessedLoss, DeletionOfRemovedLogQuarantinesLostRecords) {
   start_with_bug("bug_delete_conflicting_log");
   hide_restarts();
   lose_commits_on_reverted_member();
@@ -176,7 +177,7 @@ TEST_P(LostCommit, DeletionThatCrossesAnElectionQuarantinesNothing) {
   require(!get_log_node(kSiteC).has_quarantined(kShardId, commit), "log-c1 reports no lost record");
 }
 
-TEST_P(LostCommit, ForgottenEpochIsNotUsedAgain) {
+TEST_P(UnwitnessedLoss, ForgottenEpochIsNotUsedAgain) {
   start_with_bug("bug_reuse_forgotten_epoch");
   hide_restarts();
   lose_commits_on_reverted_member();
@@ -218,7 +219,7 @@ TEST_P(LostCommit, FullMemberRemembersCommitThatCopyReported) {
   get_log_node(kSiteA).start();
 }
 
-TEST_P(LostCommit, QuarantineStartsBeforeEpochThatWasUsedTwice) {
+TEST_P(UnwitnessedLoss, QuarantineStartsBeforeEpochThatWasUsedTwice) {
   start_with_bug("bug_match_reused_epoch");
   scope_.enable_bug("bug_reuse_forgotten_epoch");
   hide_restarts();
@@ -302,7 +303,7 @@ TEST_P(LostCommit, UnobservedRestartNeedsThirdMember) {
   for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
   restart_data_nodes();
   run_for(10s);
-  require(get_session(kSiteB).get_status().members[kSiteB].health == log::MemberHealth::kRecovering,
+  require(get_session(kSiteB).get_status().members[kSiteB].health == get_health_after_revert(),
           "the status explains why");
   get_log_node(kSiteA).start();
 }
@@ -364,7 +365,10 @@ TEST_P(LostCommit, FirstElectionWaitsForSlowPromise) {
   start_holder_with_slow_promise();
 }
 
-using LostCommitWithAllRules = LostCommit;
+class LostCommitWithAllRules : public LostCommit {
+ protected:
+  LostCommitWithAllRules() { has_witnesses_ = true; }
+};
 
 TEST_F(LostCommitWithAllRules, FirstElectionWaitsForLogNodeThatKnowsLaterMembers) {
   start({.log_nodes_per_site = 2}, {.mean_write_interval = 1ms});
@@ -457,7 +461,7 @@ TEST_F(LogScenario, NewCopiesElectWithoutStalledMemberThatHasNoFurtherRecord) {
   EXPECT_TRUE(commits_within(2s));
 }
 
-TEST_P(LostCommit, ElectionAfterRevertOutranksEpochsOfMissingMember) {
+TEST_P(UnwitnessedLoss, ElectionAfterRevertOutranksEpochsOfMissingMember) {
   start_with_bug("bug_skip_epochs_only_at_random");
   hide_restarts();
   get_log_node(kSiteC).kill();
@@ -491,7 +495,7 @@ TEST_P(LostCommit, ForcedRecoveryOutranksEpochFromWrongClock) {
   require_current_log_to_outrank_returning_member();
 }
 
-TEST_P(LostCommit, MemberQuarantinesCommitsThatAreOlderThanHistoryOfLeader) {
+TEST_P(UnwitnessedLoss, MemberQuarantinesCommitsThatAreOlderThanHistoryOfLeader) {
   start_with_bug("bug_trust_log_before_history");
   hide_restarts();
   lose_commits_on_reverted_member();
@@ -618,7 +622,10 @@ TEST_F(LogScenario, RunningCopyElectsWithMembersWhoseRestartItHasObserved) {
   get_log_node(kSiteA).start();
 }
 
+INSTANTIATE_TEST_SUITE_P(, UnwitnessedLoss, testing::Bool(), UnwitnessedLoss::get_run_name);
 INSTANTIATE_TEST_SUITE_P(, LostCommit, testing::Bool(), LostCommit::get_run_name);
+INSTANTIATE_TEST_SUITE_P(WithWitnesses, LostCommit, testing::Values(false),
+                         LostCommit::get_run_name);
 
 }  // namespace
 }  // namespace keelkv::simulation

@@ -1,6 +1,6 @@
 // This file tests machines whose clocks miss time: suspended ones, and those that resume from a
 // memory image. In each loss scenario, log-b1 and log-c1 commit alone, and log-b1 then forgets it.
-#include "simulation/log_scenario.h"
+#include "simulation/optional_witness_scenario.h"
 
 namespace keelkv::simulation {
 namespace {
@@ -13,10 +13,8 @@ void suspend_machine(auto& node, Duration duration) {
   node.get_clock().stop_unix_time_for(duration);
 }
 
-class Suspension : public MutatedLogScenario {
+class Suspension : public OptionalWitnessScenario {
  protected:
-  Suspension() { has_witnesses_ = false; }
-
   // Returns 500 ms before kMissedTime has passed, with log-c1 and the other data nodes stopped.
   void commit_without_site_a() {
     cluster_->set_site_isolated("a", true);
@@ -150,7 +148,7 @@ TEST_P(Suspension, MemberThatResumesFromImageNeedsThirdMember) {
   get_log_node(kSiteB).get_clock().reset_unix_time();
   get_data_node(kSiteA).start(*application_);
   run_for(3s);
-  require(get_session(kSiteA).get_status().members[kSiteB].health == log::MemberHealth::kRecovering,
+  require(get_session(kSiteA).get_status().members[kSiteB].health == get_health_after_revert(),
           "the status explains why");
   restart_holder_later();
 }
@@ -304,6 +302,8 @@ TEST_P(Suspension, WallClockStepDuringRestartEndsNoObservation) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Suspension, testing::Bool(), Suspension::get_run_name);
+INSTANTIATE_TEST_SUITE_P(WithWitnesses, Suspension, testing::Values(false),
+                         Suspension::get_run_name);
 
 // Site a misses the commits of sites b and c. Log-b1 then forgets them, and log-c1 returns late.
 RunResult run_with_suspension(std::uint64_t seed) {

@@ -1,4 +1,4 @@
-"""A SCAN returns every key or an error, also if a node of 0.4.0 gets a new password first.
+"""A SCAN returns every key, also if a node of 0.4.0 gets a new password first.
 
 1. Upgrade the data nodes from 0.4.0 without finalizing. Store 4,000 keys with one hash tag.
 2. Change `password_file` (not in the control), and roll data-b1 back to 0.4.0.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness.local_cluster import LocalCluster
 from harness.paths import KEELKV, RELEASED_KEELKV
-from harness.resp import Connection, ReplyError
+from harness.resp import Connection
 from regression.clients.client_helpers import get_site_address
 from regression.scenario import IS_CONTROL, wait_until
 
@@ -60,13 +60,6 @@ def check_scan_after_password_change(restarts):
             client = connect_to_site(cluster)
             cursor, keys = client.execute("SCAN", 0, "COUNT", KEY_COUNT // 2)
             hand_over_shard(cluster, "data-b1", password_path)
-            try:
-                cursor, page = client.execute("SCAN", cursor, "COUNT", 500)
-                keys += page
-            except ReplyError as error:
-                if IS_CONTROL or "invalid cursor" not in str(error):
-                    raise
-                cursor, keys = client.execute("SCAN", 0, "COUNT", 500)
             while cursor != "0":
                 cursor, page = client.execute("SCAN", cursor, "COUNT", 500)
                 keys += page

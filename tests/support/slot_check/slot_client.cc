@@ -31,11 +31,20 @@ Command make_script(const CommandGenerator& generator, const std::vector<Command
   return script;
 }
 
+// A pop in a transaction does not block, and BLMOVE loses no element with a late reply.
+bool is_blocking_pop(const Request& request) {
+  constexpr std::array<std::string_view, 3> kNames{"BLMPOP", "BZMPOP", "BZPOPMAX"};
+  const std::string_view name = request.get_operation().commands.front().front();
+  return !request.is_block && std::ranges::count(kNames, name) > 0;
+}
+
 // Any other error is the result of executing the request, and the model must give it too.
 Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservations) {
-  constexpr std::array kRefusals{"MOVED ",           "CLUSTERDOWN ",
-                                 "UNBLOCKED ",       "LOADING ",
-                                 "EXECABORT ",       "disks of the log nodes are full",
+  constexpr std::array kRefusals{"MOVED ",
+                                 "CLUSTERDOWN ",
+                                 "LOADING ",
+                                 "EXECABORT ",
+                                 "disks of the log nodes are full",
                                  "its writes undone"};
   constexpr std::array kReservationRefusals{"disks of the log nodes have no room",
                                             "would exceed 'maxmemory'",
@@ -204,6 +213,9 @@ void SlotClient::read_keys_of_overtaken_write(const Request& write) {
 
 Outcome SlotClient::store_replies(const Request& request, resp::Reply last_reply) {
   if (request.watched_count > 0 && last_reply.is_null()) return Outcome::kRefused;
+  if (last_reply.is_error() && last_reply.text.starts_with("UNBLOCKED ") &&
+      is_blocking_pop(request))
+    return Outcome::kRefused;
   const Outcome outcome = classify_reply(last_reply, workload_.allows_refused_reservations());
   if (outcome != Outcome::kAnswered) return outcome;
 

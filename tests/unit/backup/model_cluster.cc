@@ -141,7 +141,7 @@ void ModelCluster::run_transaction(ShardId id, UnixMilliseconds timestamp_error_
   function(transaction, lsn);
   const std::string effects(transaction.finish().effects);
   // A restore compares only the digests of digest records.
-  const std::string prefix(effects.empty() ? 0 : shard::kDigestPrefixBytes,
+  const std::string prefix(effects.empty() || !has_digest_prefixes_ ? 0 : shard::kDigestPrefixBytes,
                            static_cast<char>(shard::RecordType::kDigestPrefix));
   append_record(id, prefix + effects, timestamp_error_ms);
   shard.database.mark_committed(lsn);

@@ -56,6 +56,9 @@ class ModelCluster final : public LogNodes {
   void advance_time(UnixMilliseconds duration_ms) { now_ += duration_ms; }
   // The log nodes then report no cluster ID, as those of 0.3.0 do.
   void omit_cluster_id() { reports_cluster_id_ = false; }
+  // Later records then have no digest prefix, like those below cluster version 3.
+  void omit_digest_prefixes() { has_digest_prefixes_ = false; }
+  bool has_digest_prefixes() const { return has_digest_prefixes_; }
   void write_key();
   void replicate_logs();
   // Also trims every log, and deletes those of removed shards, as far as the holds allow.
@@ -111,6 +114,7 @@ class ModelCluster final : public LogNodes {
   ModelRandom& random_;
   const bool has_wrong_timestamps_;
   bool reports_cluster_id_ = true;
+  bool has_digest_prefixes_ = true;
   UnixMilliseconds now_ = 1'800'000'000'000;
   std::array<UnixMilliseconds, kNodeCount + 1> clock_offsets_{};
   std::size_t stopped_node_ = kNodeCount;

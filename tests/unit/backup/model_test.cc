@@ -181,8 +181,7 @@ class CheckedBackup {
     RestoreOptions options{.time = time,
                            .open_target = [&] { return make_dry_run_target(collect_keys); }};
     Result<RestoreSummary> summary = restore_cluster(archive_, options);
-    if (!summary && has_wrong_timestamps_ &&
-        summary.error().message.contains("--allow-later-writes")) {
+    if (!summary && is_allowed_refusal(summary.error().message)) {
       options.allows_later_writes = true;
       summary = restore_cluster(archive_, options);
     }
@@ -192,7 +191,13 @@ class CheckedBackup {
     }
     if (summary->key_count != keys.size()) return report_violation("a key was restored twice");
     return check_keys(keys, summary->time,
-                      options.allows_later_writes || (has_wrong_timestamps_ && !time));
+                      has_wrong_timestamps_ && (options.allows_later_writes || !time));
+  }
+
+  bool is_allowed_refusal(std::string_view message) const {
+    if (message.contains("trust their timestamps with --allow-later-writes"))
+      return !cluster_.has_digest_prefixes();
+    return has_wrong_timestamps_ && message.contains("--allow-later-writes");
   }
 
   // Wrong timestamps may add the writes until `time` was first reported, and never remove one.
@@ -227,17 +232,23 @@ class CheckedBackup {
   std::map<UnixMilliseconds, UnixMilliseconds> reports_;
 };
 
+struct ScenarioOptions {
+  bool reports_cluster_id = true;
+  bool has_digest_prefixes = true;
+};
+
 // Represents two backups of one cluster. One has faults of its own; the other must never have a
 // gap.
 class Scenario {
  public:
-  explicit Scenario(std::uint64_t seed, bool reports_cluster_id = true)
+  explicit Scenario(std::uint64_t seed, ScenarioOptions options = {})
       : random_(seed),
         has_wrong_timestamps_(seed % 2 == 0),
         cluster_(random_, has_wrong_timestamps_),
         healthy_(cluster_, random_, has_wrong_timestamps_),
         faulty_(cluster_, random_, has_wrong_timestamps_) {
-    if (!reports_cluster_id) cluster_.omit_cluster_id();
+    if (!options.reports_cluster_id) cluster_.omit_cluster_id();
+    if (!options.has_digest_prefixes) cluster_.omit_digest_prefixes();
   }
 
   std::size_t count_gaps() const { return faulty_.count_gaps(); }
@@ -321,16 +332,16 @@ class BackupModelTest : public ::testing::Test {
   void TearDown() override { injection_handler = nullptr; }
 };
 
-void run_seeds(bool reports_cluster_id) {
+void run_seeds(ScenarioOptions options, std::uint64_t default_seed_count = kSeedCount) {
   const auto read_variable = [](const char* name, std::uint64_t default_value) -> std::uint64_t {
     const char* text = std::getenv(name);
     return text != nullptr ? std::stoull(text) : default_value;
   };
   const std::uint64_t first_seed = read_variable("KEELKV_BACKUP_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_variable("KEELKV_BACKUP_SEED_COUNT", kSeedCount);
+  const std::uint64_t seed_count = read_variable("KEELKV_BACKUP_SEED_COUNT", default_seed_count);
   std::size_t gap_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    Scenario scenario(seed, reports_cluster_id);
+    Scenario scenario(seed, options);
     const Status status = scenario.run_scenario();
     EXPECT_TRUE(status) << "seed " << seed << ": " << status.error().message;
     gap_count += scenario.count_gaps();
@@ -338,10 +349,14 @@ void run_seeds(bool reports_cluster_id) {
   EXPECT_GT(gap_count, 0U);
 }
 
-TEST_F(BackupModelTest, ReportedTimesStayRestorable) { run_seeds(/*reports_cluster_id=*/true); }
+TEST_F(BackupModelTest, ReportedTimesStayRestorable) { run_seeds({}); }
 
 TEST_F(BackupModelTest, ReportedTimesStayRestorableWithoutClusterIds) {
-  run_seeds(/*reports_cluster_id=*/false);
+  run_seeds({.reports_cluster_id = false});
+}
+
+TEST_F(BackupModelTest, ReportedTimesStayRestorableWithoutDigestPrefixes) {
+  run_seeds({.has_digest_prefixes = false}, /*default_seed_count=*/10);
 }
 
 // The cluster's creation time is unknown, and an entry of the first object is an hour early.

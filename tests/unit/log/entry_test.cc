@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "log/client/entry_buffer.h"
+#include "log/protocol/entry_time.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::log {
@@ -32,6 +33,36 @@ TEST(Entry, DetectsEveryTruncationAndBitFlip) {
     std::string_view bytes = flipped;
     EXPECT_FALSE(take_verified_entry(bytes)) << bit;
     EXPECT_FALSE(parse_entry(std::string_view(encoded).substr(0, bit / 8))) << bit;
+  }
+}
+
+// Marks the time of `entry` as disputed, as a primary below cluster version 3 did.
+void pad_first_size(std::string& entry, std::size_t size_bytes) {
+  const EntryHeader header = parse_entry(entry).value().header;
+  const std::size_t offset = kEntryHeaderBytes + size_bytes;
+  entry[offset - 1] = static_cast<char>(entry[offset - 1] | 0x80);
+  entry.insert(offset, 1, '\0');
+  write_entry_header(entry, header);
+}
+
+TEST(Entry, PaddedSizeDisputesTimeAndKeepsRecords) {
+  constexpr std::array<std::pair<std::size_t, std::size_t>, 5> kRecordAndSizeBytes{
+      {{0, 1}, {1, 1}, {127, 1}, {128, 2}, {16'384, 3}}};
+  for (const auto& [record_bytes, size_bytes] : kRecordAndSizeBytes) {
+    SCOPED_TRACE(record_bytes);
+    const std::string first_record(record_bytes, '\0');
+    const std::vector<std::string_view> expected_records{first_record, "", "third"};
+    std::string encoded = encode_entry(2, 10, 1234, expected_records);
+    EXPECT_FALSE(is_time_disputed(parse_entry(encoded).value()));
+
+    pad_first_size(encoded, size_bytes);
+    std::string_view bytes = encoded;
+    const EntryView entry = take_verified_entry(bytes).value();
+    EXPECT_TRUE(is_time_disputed(entry));
+    EXPECT_EQ(get_entry_time(entry.header), 1234);
+    std::vector<std::string_view> records;
+    entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) { records.push_back(record); });
+    EXPECT_EQ(records, expected_records);
   }
 }
 
