@@ -272,6 +272,7 @@ Two models that wrote none of them read them. Edits that are not listed are as s
 
 An independent model reviewer who wrote none of them read every changed or removed line in `tests`, `spec`, `scripts`, `.ci`, `.clang-tidy` and the `Makefile` since 94a390d5, and ran nothing. The verdicts are model-labelled.
 Moved files, renamed types and scripts that only lost their mark as an expected failure are not listed.
+Another model restored the weaker tests in 66badaf1 and updated their rows. The reviewer read that commit too, and agrees.
 
 | Edit | Verdict | Reason, or what would make it as strict |
 |---|---|---|
