@@ -52,3 +52,13 @@ The source's user needs `+hpexpiretime`; without it the import stops and prints 
 
 **What remains.** The fields are kept in memory, up to 64 MiB. After a restart of the import, or beyond that limit, the earlier ones rely on the source's `HDEL` as before.
 A `SORT ... STORE` that reads a revived field before its repair is not detected.
+
+## Commands that name an expired field
+
+**Open.** An independent model tester found three more cases, which release 0.4.0 has too. In about 364,000 random hash commands they were the only differences. No fix was built.
+
+| Case | Keys that differ | The source's own replica | Fix to try |
+|---|---|---|---|
+| `HSETEX KEEPTTL` on Valkey, or `FNX` on Redis 8, names the only field, which has expired. The key loses its deadline, probably because the stream deletes the field first. | 19 of 20 | Differs too | Ask the source for `PEXPIRETIME` after such a transaction |
+| `SORT ... STORE` reads a field that `HPERSIST` has revived, before its repair | 20 of 20 | Differs too | Reload if the slot has an unchecked field |
+| On Redis 8, `HPEXPIRE XX` follows such an `HPERSIST`, and finds no deadline | 18 of 20 | Is right | Apply the deadline that the check already reads |

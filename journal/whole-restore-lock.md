@@ -47,7 +47,7 @@ It checks again after the swap of the control entry, because that entry is empty
 
 ## A later limit failed the load after the deletion
 
-If `maxmemory`, `proto-max-bulk-len` or `client-query-buffer-limit` had been lowered since the time, `--replace` emptied the cluster and then failed at each repetition, because the settings came last.
+If `maxmemory`, `proto-max-bulk-len` or `client-query-buffer-limit` (or `large-command-timeout`, found later) had been lowered since the time, `--replace` emptied the cluster and then failed at each repetition, because the settings came last.
 The tool now first gives each the highest of its current, default and archived values. The archived value alone can be below the archived data, and the default alone below a value that the operator has raised for the restore.
 **Test:** `backup/later_setting_fails_restore_after_deletion`. **Cost:** seven more requests, and an aborted restore leaves the limits raised. With `--keep-users`, the tool changes no setting.
 A user that lacks a right, such as `@scripting`, is still noticed only after the deletion.
@@ -56,3 +56,9 @@ A user that lacks a right, such as `@scripting`, is still noticed only after the
 
 `cluster status --check` succeeds while an interrupted restore refuses clients (`backup/locked_cluster_looks_healthy`). Two designs were examined, and neither was built. A copy knows only that it has slot entries,
 which a healthy live migration also has for days, so it would have to decode the control entry and report its phase. The command-line tool could read that entry, but would then need `MIGRATION` and a serving slot 0 for every status.
+
+## Open: a stalled run locks the slots again
+
+A shard refuses only the `BEGIN` of the last migration that has ended. An independent model tester paused a run just before its `BEGIN` requests, aborted it, and repeated the restore, whose end replaced that ID.
+The first run then locked every slot and exited, and no control entry named its lock: 1,000 of 1,000 writes got `MIGRATING`. No data was lost. No fix was built.
+The fix to try is the run's number in `BEGIN`, which a shard refuses at or below the highest that has ended. `backup/stalled_restore_locks_slots_after_later_one` is an expected failure.

@@ -103,7 +103,8 @@ Result<std::string> read_setting(client::ClusterClient& client, const std::strin
 Status raise_limits(client::ClusterClient& client, const Table& archived_settings) {
   client::Command reset{"CONFIG", "SET"};
   Table highest_values;
-  for (const std::string name : {"maxmemory", "proto-max-bulk-len", "client-query-buffer-limit"}) {
+  for (const std::string name :
+       {"maxmemory", "proto-max-bulk-len", "client-query-buffer-limit", "large-command-timeout"}) {
     KEELKV_ASSIGN_OR_RETURN(std::string value, read_setting(client, name));
     const auto archived = archived_settings.find(name);
     if (archived != archived_settings.end() && parse_limit(archived->second) > parse_limit(value))
