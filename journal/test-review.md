@@ -304,3 +304,9 @@ when a data node stopped loses them, even if that data node was only killed. Tha
 
 Two other changes bear on the page. Two clocks that have never agreed are refused above 50 ms instead of 1 s, in return for more exact lifetimes.
 And a waiting pop can get `UNBLOCKED` in a rolling upgrade, which "fails no write".
+
+## A restore to a time within a failover
+
+`test_mixed_faults` restored to a random time within each fault, and failed once [such times were refused](timestamps-before-a-failover.md). In seven runs, about half of its times were, with a suggestion 0.2 to 2.7 s earlier.
+It now accepts that refusal if no key has changed, and checks both the suggested time and the original one with `--allow-later-writes`. An independent model reviewer found it as strict on the data,
+and **weaker** in that it accepts a refusal at any of those times. Other tests restore to times without a fault and accept none. Its review also showed that the time which a refusal of the users suggests can itself be refused for a shard.

@@ -3,9 +3,11 @@ feature is in use.
 """
 
 import random
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from datetime import datetime
 
 import pytest
 
@@ -41,6 +43,8 @@ OPTIONS_BY_SEEDS = {
 }
 GAME_OPTIONS = {"players": 2000, "seed": 1, "threads": 1}
 HOUR_S = 3600
+# This is far above a failover, and far below a wrong clock's offset of an hour.
+MAX_REFUSED_PERIOD_MS = 60_000
 
 
 def report_event(*words):
@@ -203,6 +207,34 @@ def read_rollover_state(cluster):
         return [client.execute(*command) for command in list_reads(ROLLOVER_TAG)]
 
 
+def check_restore_to_time(archive, target, reader, lifetime_client, time_ms):
+    """A restore refuses a time that the timestamps cannot order, as within a failover. It must then
+    change no key, and both alternatives that it names must give the exact state. For
+    --allow-later-writes, that is more than the guarantees promise.
+    """
+
+    def restore_keys(restore_time_ms, *options, check=True):
+        reader.execute("SET", "sentinel", 1)
+        arguments = (restore_time_ms / 1000, "--replace", *options)
+        result = restore_archive(archive, target, *arguments, check=check)
+        assert reader.execute("EXISTS", "sentinel") == (result.returncode != 0), result.stderr
+        if result.returncode == 0:
+            lifetime_client.check_restored_time(reader, restore_time_ms)
+        return result.stderr if result.returncode != 0 else None
+
+    error = restore_keys(time_ms, check=False)
+    if error and "users or settings may have changed" in error:
+        error = restore_keys(time_ms, "--keep-users", check=False)
+    if error:
+        report_event(error)
+        suggestion = re.search(r"exclude them with --time (\S+Z),", error)
+        assert suggestion, error
+        earlier_time_ms = round(datetime.fromisoformat(suggestion[1]).timestamp() * 1000)
+        assert 0 < time_ms - earlier_time_ms <= MAX_REFUSED_PERIOD_MS, error
+        restore_keys(earlier_time_ms, "--keep-users")
+        restore_keys(time_ms, "--allow-later-writes")
+
+
 @pytest.fixture
 def run_mixed_faults(start_cluster, start_load, tmp_path, record_property):
     def run(seed, round_count, **options):
@@ -241,9 +273,7 @@ def run_mixed_faults(start_cluster, start_load, tmp_path, record_property):
         assert "gap-start" not in read_restorable_range(archive)
         for time_ms in injector.fault_times_ms:
             with target.create_client() as reader:
-                reader.execute("FLUSHALL", key="any")
-                restore_archive(archive, target, time_ms / 1000)
-                clients[0].check_restored_time(reader, time_ms)
+                check_restore_to_time(archive, target, reader, clients[0], time_ms)
 
     return run
 
