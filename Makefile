@@ -73,7 +73,8 @@ lint: configure
 format:
 	scripts/lint --fix-format
 
-# These tests of running clusters depend neither on resident memory nor on a release build's speed.
+# These tests of running clusters depend neither on resident memory nor on a release build's speed,
+# and do not preload the clock shim, which conflicts with ASan.
 SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_forwarding.py \
   tests/fault/test_compression.py::test_estimate_and_patterns_agree_with_the_memory_of_a_cluster \
   tests/fault/test_site_sessions.py::test_route_to_the_primarys_site_fails \
@@ -82,7 +83,7 @@ SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_for
   tests/integration/test_live_migration.py::test_every_type_is_loaded_and_followed \
   tests/integration/test_migration_state.py::test_malformed_migration_commands_change_nothing \
   tests/integration/test_client_tracking.py tests/integration/server \
-  -k "not within_max_memory and not within_the_memory_limit"
+  -k "not within_max_memory and not within_the_memory_limit and not outlive_its_client_certificate"
 
 # A node writes its reports to its own output, so they are collected in files.
 MEMORY_REPORTS := $(CURDIR)/build/sanitize/reports

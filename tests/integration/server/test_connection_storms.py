@@ -19,12 +19,12 @@ HOUR_S = 3600
 class MutualTlsCluster:
     """Represents a cluster whose clients need a certificate, and a client with one for a day."""
 
-    def __init__(self, start_cluster, directory, version):
+    def __init__(self, start_cluster, directory, version, has_clock_shim=False):
         authority = CertificateAuthority(directory / "authority")
         certificate_file, key_file = authority.issue_certificate("node")
         self.ca_file = shutil.copy(authority.certificate_file, directory / "clients.crt")
         self.cluster = start_cluster(
-            has_clock_shim=True,
+            has_clock_shim=has_clock_shim,
             settings={
                 "security.client_tls.certificate_file": certificate_file,
                 "security.client_tls.key_file": key_file,
@@ -52,8 +52,13 @@ class MutualTlsCluster:
 
 
 @pytest.fixture(params=[ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])
-def tls(request, start_cluster, tmp_path):
-    return MutualTlsCluster(start_cluster, tmp_path, request.param)
+def tls_version(request):
+    return request.param
+
+
+@pytest.fixture
+def tls(start_cluster, tmp_path, tls_version):
+    return MutualTlsCluster(start_cluster, tmp_path, tls_version)
 
 
 def test_session_does_not_outlive_its_authority(tls, tmp_path):
@@ -64,7 +69,8 @@ def test_session_does_not_outlive_its_authority(tls, tmp_path):
     assert tls.connect() == "refused"
 
 
-def test_session_does_not_outlive_its_client_certificate(tls):
+def test_session_does_not_outlive_its_client_certificate(start_cluster, tmp_path, tls_version):
+    tls = MutualTlsCluster(start_cluster, tmp_path, tls_version, has_clock_shim=True)
     clock = tls.cluster.get_clocks("data-a1").wall
     clock.shift_by(23 * HOUR_S)
     assert [tls.connect() for _ in range(3)] == ["verified", "resumed", "resumed"]
