@@ -18,6 +18,8 @@ set(KEELKV_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address
 add_compile_options(
   -Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+# Below this heap size in KiB, GCC collects no garbage. That saves a quarter of its time.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=800000>")
 add_link_options(-fuse-ld=mold -Wl,--gc-sections)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-march=x86-64-v2)

@@ -3,6 +3,7 @@ FUZZ_SECONDS ?= 60
 PYTHON := /usr/bin/python3
 # ccache needs these for precompiled headers, and base_dir to share results between checkouts.
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_ctime,include_file_mtime
+export CCACHE_DEPEND := true
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := true
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING

@@ -145,6 +145,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [dependency-review.md](dependency-review.md): The code was read against the behavior of its dependencies, and the faults that this found were fixed.
 - [sanitizers-and-fuzzers.md](sanitizers-and-fuzzers.md): A gateway stops resending a request after two nodes have stopped with it, and the new threads and parsers run under sanitizers and fuzzers.
 - [test-review.md](test-review.md): Each test edit after 0.2.0 has a verdict on its strictness, and lost assertions were restored.
+- [ci-time.md](ci-time.md): CI builds first, and then runs its CPU-bound stages on spare cores beside the tests that wait.
 
 ## Instruments and measurements
 
@@ -159,6 +160,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [scale-out.md](scale-out.md): The first runs on separate machines showed what limits scaling.
 - [separate-machines.md](separate-machines.md): Separate machines ran the full peak, sustained loads and faults.
 - [real-size.md](real-size.md): The whole 2 TB ran at the peak through snapshots, the loss of a site and its rebuild, and was audited after a cold start.
+- [cost-of-release-0.5-fixes.md](cost-of-release-0.5-fixes.md): The split request path, the witness and the other fixes change no load beyond its noise.
 
 ## Reported bugs
 
