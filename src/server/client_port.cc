@@ -109,7 +109,7 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
     handle_shard_change();
   }
   const control::CopyAddress& idle_address = get_topology().idle_address;
-  if (get_self().port == idle_address.port) get_router().set_self(idle_address);
+  if (get_self().port == idle_address.port) get_locator().set_self(idle_address);
   if (assignment == nullptr) return;
   if (copy_) {
     copy_->apply_assignment(*assignment);
@@ -127,33 +127,33 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
     if (route != nullptr && !route->slots.empty())
       get_node().fan_outs.record_copy_start(MonotonicClock::now());
   }
-  const control::ShardRoute* route = get_router().find_route(std::nullopt);
+  const control::ShardRoute* route = get_locator().find_route(std::nullopt);
   const control::CopyAddress* own_address =
       route ? route->find_copy(get_node().self.name) : nullptr;
-  if (own_address != nullptr) get_router().set_self(*own_address);
+  if (own_address != nullptr) get_locator().set_self(*own_address);
   update_listeners();
-  get_router().update_gateways();
+  get_locator().update_gateways();
   get_gateway().wake_blocked_clients();
   end_redirected_subscriptions();
 }
 
 bool ClientPort::redirects_subscriptions(const ClientConnection& connection) {
-  return !get_router().is_gateway(connection.get_view()) &&
+  return !get_locator().is_gateway(connection.get_view()) &&
          connection.get_library().needs_ended_subscriptions;
 }
 
 bool ClientPort::redirects_shard_channel(const ClientConnection& connection,
                                          std::string_view channel) {
-  return !get_router().is_gateway(connection.get_view()) &&
+  return !get_locator().is_gateway(connection.get_view()) &&
          connection.get_library().needs_closed_shard_subscriber &&
-         !get_router().may_forward(get_key_slot(channel), connection.get_view());
+         !get_locator().may_forward(get_key_slot(channel), connection.get_view());
 }
 
 void ClientPort::end_redirected_subscriptions() {
   using enum SubscriptionKind;
   if (get_subscriptions().is_empty()) return;
   for (const auto& [id, connection] : connections_) {
-    if (!connection->has_subscriptions() || get_router().is_gateway(connection->get_view()))
+    if (!connection->has_subscriptions() || get_locator().is_gateway(connection->get_view()))
       continue;
     // After a mere confirmation, ioredis would not subscribe again if it read an old topology.
     for (const std::string_view channel : connection->get_subscriptions(kShardChannel)) {
@@ -270,7 +270,7 @@ void ClientPort::tick(MonotonicTime now) {
   // The LoadShedder sees a waiting request only when it is woken.
   get_gateway().wake_room_waiters();
   for (const control::SiteView& view : get_topology().site_views) {
-    if (get_router().is_gateway(view.id)) view_usage_.record_service(view.id, now);
+    if (get_locator().is_gateway(view.id)) view_usage_.record_service(view.id, now);
   }
   evict_slow_sessions(now);
   if (now - period_start_ >= kPeriodicWorkInterval) run_periodic_work(now);
@@ -391,7 +391,7 @@ void ClientPort::count_client(control::ViewId view) {
   view_usage_.add_client(view);
   const control::SiteView* const site_view = get_topology().find_site_view(view);
   if (!copy_ || site_view == nullptr || site_view->site == get_node().self.site) return;
-  if (get_router().is_gateway(view)) view_usage_.record_service(view, now);
+  if (get_locator().is_gateway(view)) view_usage_.record_service(view, now);
   if (view_usage_.get_used_view_mask(now) != previous_mask) {
     get_node().control_plane->report_copies({copy_->get_status()});
   }

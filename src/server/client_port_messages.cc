@@ -48,7 +48,7 @@ void ClientPort::unsubscribe_from_moved_channels() {
     if (owns_slot(slot)) continue;
     for (Subscriber* subscriber : subscribers) {
       auto* const connection = static_cast<ClientConnection*>(subscriber);
-      if (!get_router().serves_channels(slot, connection->get_view()))
+      if (!get_locator().serves_channels(slot, connection->get_view()))
         moved_subscriptions.emplace_back(connection, channel);
     }
   }

@@ -4,7 +4,7 @@ namespace keelkv::server {
 namespace {
 
 // During a resharding, the gateways of other shards may serve a channel too; see
-// Router::serves_channels().
+// SlotLocator::serves_channels().
 bool has_subscribers_only_on(ShardId shard_id, const Message& message,
                              const control::Topology& topology) {
   if (message.scope != MessageScope::kShard || !topology.growing_shards.empty()) return false;

@@ -81,7 +81,7 @@ Dispatch Session::refuse_request(Failure failure) {
 }
 
 Failure Session::make_redirection(std::optional<Slot> slot) {
-  Failure failure = get_router().make_refusal(slot, view_);
+  Failure failure = get_locator().make_refusal(slot, view_);
   if (failure.outcome == Outcome::kMoved) port_.record_redirection(id_, *slot);
   return failure;
 }
@@ -90,8 +90,8 @@ Failure Session::make_redirection(std::optional<Slot> slot) {
 // it.
 Failure Session::make_refusal(std::optional<Slot> slot) {
   if (view_ == control::kDirectView && !slot) return access_policy_.make_keyless_refusal();
-  return view_ != control::kDirectView && get_router().may_serve_slot(slot)
-             ? get_router().make_unavailability(slot)
+  return view_ != control::kDirectView && get_locator().may_serve_slot(slot)
+             ? get_locator().make_unavailability(slot)
              : make_redirection(slot);
 }
 

@@ -56,7 +56,7 @@ class Session : protected shard::ReplyGate::Owner {
   PortExecutor& get_port_executor() const { return port_; }
   // client_port.h defines this for the server's command handlers, which no other port has.
   ClientPort& get_port() const;
-  const Router& get_router() const { return port_.get_router(); }
+  const SlotLocator& get_locator() const { return port_.get_locator(); }
   const commands::CommandTable& get_command_table() const { return port_.get_context().commands; }
   // Returns null for a forwarded client.
   virtual ClientConnection* find_connection() { return nullptr; }
@@ -70,7 +70,7 @@ class Session : protected shard::ReplyGate::Owner {
   // has the same meaning on every node.
   std::uint32_t get_view() const { return view_; }
   void set_view(std::uint32_t view) { view_ = view; }
-  control::CopyAddress get_copy_address() const { return get_router().get_self(view_); }
+  control::CopyAddress get_copy_address() const { return get_locator().get_self(view_); }
   AccessPolicy& get_access_policy() { return access_policy_; }
   bool is_read_only() const { return access_policy_.is_read_only(); }
   void set_read_only(bool is_read_only) { access_policy_.set_read_only(is_read_only); }

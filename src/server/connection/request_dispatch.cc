@@ -140,7 +140,7 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
   if (!locate_request(request)) return refuse_request(make_rejection(kCrossSlotError));
   if (request.slot) mark_key_use();
   if (spec.has_flag(commands::kChannelKeys) && request.slot &&
-      !get_router().serves_channels(*request.slot, get_view())) [[unlikely]] {
+      !get_locator().serves_channels(*request.slot, get_view())) [[unlikely]] {
     return refuse_request(make_redirection(request.slot));
   }
   if (spec.handler == nullptr && request.arguments.size() > get_max_argument_count(spec))
@@ -188,7 +188,7 @@ Dispatch ClientConnection::queue_command(const ClientRequest& request) {
   }
   // Clients expect the redirection in the reply to the first command with a key.
   if (gateway_client_) {
-    if (request.slot && !get_router().may_forward(request.slot, get_view()))
+    if (request.slot && !get_locator().may_forward(request.slot, get_view()))
       return refuse_request(make_redirection(request.slot));
   } else if (request.slot && !spec.has_flag(commands::kChannelKeys)) {
     ShardExecutor& executor = get_executor();
@@ -319,7 +319,7 @@ void ClientConnection::write_failed_reply(const shard::FailedReply& reply, std::
 }
 
 Failure ClientConnection::make_unconfirmed_users_failure(std::optional<Slot> slot) const {
-  Failure failure = get_router().make_refusal(slot, get_view());
+  Failure failure = get_locator().make_refusal(slot, get_view());
   return failure.outcome == Outcome::kMoved ? failure
                                             : Session::make_unconfirmed_users_failure(slot);
 }

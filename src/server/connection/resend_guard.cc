@@ -26,7 +26,7 @@ bool ResendGuard::may_hide_refusal(const Failure& failure) const {
   const Slot watched_slot = get_key_slot(*watches.get_keys().begin());
   const bool is_replica_watch = connection_.is_read_only() && !connection_.uses_gateway() &&
                                 !watches.is_invalid() &&
-                                connection_.get_router().owns_slot(watched_slot);
+                                connection_.get_locator().owns_slot(watched_slot);
   return !is_replica_watch && failure.slot == watched_slot;
 }
 

@@ -24,7 +24,7 @@ bool AccessPolicy::may_run_on_replica(const commands::CommandSpec& spec,
 // No MOVED can answer a command without keys. CLUSTERDOWN makes a client fetch the topology again,
 // whereas redis-py would repeat READONLY for as long as it sends no other command.
 Failure AccessPolicy::make_keyless_refusal() {
-  Failure failure = port_.get_router().make_refusal(std::nullopt);
+  Failure failure = port_.get_locator().make_refusal(std::nullopt);
   if (failure.outcome != Outcome::kReadOnly) return failure;
   role_refusal_time_ = port_.read_clock();
   if (is_read_only_ && port_.get_demotion_time() == MonotonicTime::min()) return failure;

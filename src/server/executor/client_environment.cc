@@ -67,7 +67,7 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
   };
   const auto is_key_admitted = [&](std::uint32_t index) {
     const Slot slot = get_key_slot(arguments[index]);
-    return !port_.get_router().is_unverified(slot) && is_admitted(slot);
+    return !port_.get_locator().is_unverified(slot) && is_admitted(slot);
   };
   // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
   if ((spec.handler != nullptr && !spec.has_keys() && !is_admitted(std::nullopt)) ||

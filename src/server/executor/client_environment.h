@@ -83,7 +83,7 @@ class ClientEnvironment final : public RequestEnvironment {
   bool is_memory_limit_reached() const override { return port_.get_available_memory_bytes() == 0; }
   SpaceLevel get_log_space_level() const override { return get_shard().get_log_space_level(); }
   bool may_have_unverified_slots() const override {
-    return port_.get_router().may_have_unverified_slots();
+    return port_.get_locator().may_have_unverified_slots();
   }
   void reserve_result_memory(std::size_t byte_count) override;
   void discard_command_messages() override;

@@ -15,7 +15,7 @@ constexpr Duration kMaxServingDuration = 5ms;
 PortExecutor::PortExecutor(const ExecutorContext& context, control::CopyAddress self,
                            MonotonicTime now)
     : context_(context),
-      router_(context.state, context.node_name, std::move(self)),
+      locator_(context.state, context.node_name, std::move(self)),
       outbox_(context.settings, subscriptions_),
       recorder_(context.settings, context.commands.get_commands().size()),
       hot_keys_(now) {}
@@ -39,7 +39,7 @@ void PortExecutor::set_shard(shard::Shard* shard) {
       });
     });
   }
-  router_.set_shard(shard);
+  locator_.set_shard(shard);
   is_primary_ = false;
   watches_.invalidate_all_keys();
   tracking_.handle_discontinuity();

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "base/endpoint_kind.h"
 #include "base/memory_budget.h"
 #include "base/remote_reservation.h"
 #include "commands/command_table.h"
@@ -20,7 +21,7 @@
 #include "server/executor/message_outbox.h"
 #include "server/executor/offload_thread.h"
 #include "server/executor/request_offloader.h"
-#include "server/executor/router.h"
+#include "server/executor/slot_locator.h"
 #include "server/executor/tracking_registry.h"
 #include "server/executor/watch_registry.h"
 #include "server/executor/write_limits.h"
@@ -57,6 +58,7 @@ struct ExecutorContext {
   OffloadThread* offload_thread = nullptr;
   MemoryBudget* memory_budget = nullptr;  // Without it, slow requests may allocate any amount.
   FanOutRegistry* fan_outs = nullptr;     // Without it, each connection is told of each slot move.
+  EndpointKind endpoint_kind = EndpointKind::kNone;
 };
 
 class PortExecutor : private store::KeyObserver {
@@ -70,6 +72,9 @@ class PortExecutor : private store::KeyObserver {
   virtual MonotonicTime read_clock() const = 0;
 
   const ExecutorContext& get_context() const { return context_; }
+  // An endpoint's port never has a copy.
+  EndpointKind get_endpoint_kind() const { return context_.endpoint_kind; }
+  bool is_endpoint() const { return get_endpoint_kind() != EndpointKind::kNone; }
   const control::Topology& get_topology() const { return *context_.state.topology; }
   const UserTable& get_users() const { return context_.users.get_users(); }
   const RuntimeSettings& get_settings() const { return context_.settings; }
@@ -98,10 +103,10 @@ class PortExecutor : private store::KeyObserver {
 
   // --- The shard copy ---
 
-  Router& get_router() { return router_; }
-  const control::CopyAddress& get_self() const { return router_.get_self(); }
-  bool owns_slot(Slot slot) const { return router_.owns_slot(slot); }
-  shard::Shard* find_shard() const { return router_.find_shard(); }
+  SlotLocator& get_locator() { return locator_; }
+  const control::CopyAddress& get_self() const { return locator_.get_self(); }
+  bool owns_slot(Slot slot) const { return locator_.owns_slot(slot); }
+  shard::Shard* find_shard() const { return locator_.find_shard(); }
   // Call this with null before the shard is destroyed.
   void set_shard(shard::Shard* shard);
   // A port without a copy counts as loading.
@@ -231,7 +236,7 @@ class PortExecutor : private store::KeyObserver {
   std::uint64_t used_allowance_bytes_ = 0;
   MonotonicTime allowance_renewal_time_ = MonotonicTime::min();
   WriteLimiter write_limiter_;
-  Router router_;
+  SlotLocator locator_;
   ClientPause pause_;
   SubscriptionRegistry subscriptions_;
   MessageOutbox outbox_;

@@ -41,7 +41,7 @@ shard::Operation ShardExecutor::make_operation(std::uint32_t flags,
 
 [[gnu::always_inline]] inline shard::Admission admit_operation(PortExecutor& port, Session& session,
                                                                const shard::Operation& operation) {
-  return port.get_router().may_serve_slot(operation.slot)
+  return port.get_locator().may_serve_slot(operation.slot)
              ? port.find_shard()->admit(session.get_output().get_gate(), operation)
              : shard::Admission::kSlotMoved;
 }

@@ -149,7 +149,7 @@ bool GatewayClient::may_read_locally(const CommandSpec& spec) {
   return !std::exchange(is_local_read_forbidden_, false) && is_repeatable_read(spec) &&
          !has_unanswered_request() && client_.get_watches().is_empty() && shard != nullptr &&
          shard->get_role() == shard::Role::kReplica &&
-         client_.get_router().is_gateway(client_.get_view()) && gateway_.has_activated_stream() &&
+         client_.get_locator().is_gateway(client_.get_view()) && gateway_.has_activated_stream() &&
          (shard->get_committed_state_lsn() >= gateway_.get_durable_lsn() ||
           reach_injection_point("bug_read_before_released_write"));
 }
@@ -201,8 +201,8 @@ Dispatch GatewayClient::submit_block() {
 GatewayClient::ForwardedRequest* GatewayClient::add_request(std::uint32_t flags,
                                                             const std::optional<Slot>& slot,
                                                             bool is_block) {
-  const Router& router = client_.get_router();
-  if (!router.may_forward(slot, client_.get_view())) [[unlikely]] {
+  const SlotLocator& locator = client_.get_locator();
+  if (!locator.may_forward(slot, client_.get_view())) [[unlikely]] {
     client_.write_failure(client_.make_redirection(slot));
     return nullptr;
   }
@@ -326,11 +326,11 @@ void GatewayClient::report_end_of_input() {
 // A former gateway may lose its copy, and with it the reply. Only the primary can tell whether the
 // request has already taken an element, so the redirection goes through it.
 void GatewayClient::redirect_blocked_request() {
-  const Router& router = client_.get_router();
+  const SlotLocator& locator = client_.get_locator();
   const ForwardedRequest& request = requests_[0];
-  if (request.may_block && !router.is_gateway(client_.get_view()) &&
-      !router.may_forward(request.slot, client_.get_view())) {
-    unblock(router.make_refusal(request.slot, client_.get_view()));
+  if (request.may_block && !locator.is_gateway(client_.get_view()) &&
+      !locator.may_forward(request.slot, client_.get_view())) {
+    unblock(locator.make_refusal(request.slot, client_.get_view()));
   }
 }
 

@@ -20,10 +20,10 @@ inline constexpr std::string_view kUninitializedError =
     "CLUSTERDOWN This node has not read the cluster map";
 
 // Decides whether a request belongs to the shard of one port, and where to redirect it otherwise.
-class Router {
+class SlotLocator {
  public:
-  // `state` and the bytes of `node_name` must outlive the router.
-  Router(const SharedState& state, std::string_view node_name, control::CopyAddress self)
+  // `state` and the bytes of `node_name` must outlive the locator.
+  SlotLocator(const SharedState& state, std::string_view node_name, control::CopyAddress self)
       : state_(state), node_name_(node_name), self_(std::move(self)) {}
 
   // The shard is null while the port has no copy.

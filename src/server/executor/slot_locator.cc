@@ -1,4 +1,4 @@
-#include "server/executor/router.h"
+#include "server/executor/slot_locator.h"
 
 #include "log/client/election.h"
 
@@ -14,7 +14,7 @@ const control::CopyAddress* select_reachable_copy(const control::ShardRoute& rou
 
 }  // namespace
 
-const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
+const control::ShardRoute* SlotLocator::find_route(std::optional<Slot> slot) const {
   if (shard_ != nullptr && (!slot || owns_slot(*slot))) {
     return get_topology().find_shard(shard_->get_id());
   }
@@ -37,18 +37,18 @@ const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
   return recipient_route != nullptr ? recipient_route : route;
 }
 
-bool Router::has_missed_move_of(Slot slot) const {
+bool SlotLocator::has_missed_move_of(Slot slot) const {
   // A frozen slot waits for the outcome of its move.
   return !get_topology().moving_slots[slot] && shard_->get_slot_ownership().is_served(slot) &&
          shard_->get_slot_ownership().get_state().finished.attempt.move_id <
              get_topology().next_move_id;
 }
 
-bool Router::was_recovered_by_force() const {
+bool SlotLocator::was_recovered_by_force() const {
   return log::get_recovery_count(shard_->get_epoch()) > 0;
 }
 
-const control::CopyAddress* Router::find_redirection_target(std::optional<Slot> slot) const {
+const control::CopyAddress* SlotLocator::find_redirection_target(std::optional<Slot> slot) const {
   const control::ShardRoute* const route = find_route(slot);
   if (route == nullptr) return nullptr;
   const bool is_own_shard = shard_ != nullptr && route->id == shard_->get_id();
@@ -63,8 +63,8 @@ const control::CopyAddress* Router::find_redirection_target(std::optional<Slot> 
   return target != nullptr && target->cluster_node_id != self_.cluster_node_id ? target : nullptr;
 }
 
-const control::CopyAddress* Router::find_other_gateway(ShardId shard_id,
-                                                       control::ViewId view) const {
+const control::CopyAddress* SlotLocator::find_other_gateway(ShardId shard_id,
+                                                            control::ViewId view) const {
   const control::SiteView* const site_view = get_topology().find_site_view(view);
   const control::CopyAddress* const gateway =
       site_view == nullptr ? nullptr : site_view->find_gateway(shard_id);
@@ -73,7 +73,7 @@ const control::CopyAddress* Router::find_other_gateway(ShardId shard_id,
 }
 
 // node-redis ignores the address in MOVED, so it would return here until it gives up.
-bool Router::is_draining_with(std::optional<Slot> slot, control::ViewId view) const {
+bool SlotLocator::is_draining_with(std::optional<Slot> slot, control::ViewId view) const {
   const control::CopyAddress* const gateway =
       slot && shard_ != nullptr ? find_other_gateway(shard_->get_id(), view) : nullptr;
   if (gateway == nullptr || !gateway->is_reachable) return false;
@@ -85,7 +85,7 @@ bool Router::is_draining_with(std::optional<Slot> slot, control::ViewId view) co
   return std::ranges::any_of(get_topology().find_site_view(view)->shards, lists_slot_here);
 }
 
-bool Router::may_have_gained_slot(Slot slot) const {
+bool SlotLocator::may_have_gained_slot(Slot slot) const {
   const control::ShardRoute* const route = find_route(std::nullopt);
   // Clients send the slot that a new shard lists early long before it moves, and expect the
   // redirection of a block before its EXEC.
@@ -96,14 +96,14 @@ bool Router::may_have_gained_slot(Slot slot) const {
 
 // A site's copies and maps learn of a move at different times, so each gateway may name the other.
 // A message reaches the subscribers of every port, so both may serve the channel meanwhile.
-bool Router::serves_channels(Slot slot, control::ViewId view) const {
+bool SlotLocator::serves_channels(Slot slot, control::ViewId view) const {
   if (owns_slot(slot)) return true;
   if (view == control::kDirectView || shard_ == nullptr) return false;
   const control::ShardRoute* const owner = get_topology().find_slot_owner(slot);
   return (owner != nullptr && owner->id == shard_->get_id()) || may_have_gained_slot(slot);
 }
 
-control::CopyAddress Router::get_self(control::ViewId view) const {
+control::CopyAddress SlotLocator::get_self(control::ViewId view) const {
   control::CopyAddress self = self_;
   if (const auto* site_view = get_topology().find_site_view(view)) {
     self.port += site_view->local_port_offset;
@@ -111,7 +111,7 @@ control::CopyAddress Router::get_self(control::ViewId view) const {
   return self;
 }
 
-void Router::update_gateways() {
+void SlotLocator::update_gateways() {
   redirected_view_mask_ = 0;
   for (const control::SiteView& view : get_topology().site_views) {
     if (shard_ != nullptr && find_other_gateway(shard_->get_id(), view.id) != nullptr) {
@@ -120,7 +120,7 @@ void Router::update_gateways() {
   }
 }
 
-Failure Router::make_refusal(std::optional<Slot> slot, control::ViewId view) const {
+Failure SlotLocator::make_refusal(std::optional<Slot> slot, control::ViewId view) const {
   const control::ShardRoute* const route = find_route(slot);
   const control::CopyAddress* const target = view == control::kDirectView || route == nullptr
                                                  ? find_redirection_target(slot)
@@ -134,11 +134,11 @@ Failure Router::make_refusal(std::optional<Slot> slot, control::ViewId view) con
              : Failure{Outcome::kUnavailable, std::string(kNotPrimaryError)};
 }
 
-Failure Router::make_unavailability(std::optional<Slot> slot) const {
+Failure SlotLocator::make_unavailability(std::optional<Slot> slot) const {
   return {Outcome::kUnavailable, describe_unavailability(slot)};
 }
 
-std::string Router::describe_unavailability(std::optional<Slot> slot) const {
+std::string SlotLocator::describe_unavailability(std::optional<Slot> slot) const {
   const control::ShardRoute* const route = find_route(slot);
   if (shard_ != nullptr && shard_->is_offloaded() && may_serve_slot(slot)) {
     return fmt::format("CLUSTERDOWN Shard {} is busy with a slow request; nothing was executed",
