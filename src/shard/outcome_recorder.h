@@ -1,0 +1,102 @@
+// This file defines the primary's side of one path of one origin. It applies the rules of
+// spec/outcomes.md, so that an executor only has to call it:
+//
+//   before each attempt of a request, and before any refusal of it:
+//     decision = recorder.check_request(identity, may_write, gate)
+//   in ReceiptSource::write_receipt():   recorder.write_receipt(identity, reply, output)
+//   after a reply without a receipt:     recorder.keep_reply(identity, reply, outcome)
+//
+// A path's first request waits until its fence has committed, so no verdict and no reply has a
+// dependency of its own. Performs no I/O. Not thread-safe. May outlive the Shard.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "shard/origin.h"
+
+namespace keelkv::shard {
+
+class ReplyGate;
+class Shard;
+enum class Admission : std::uint8_t;
+
+enum class Verdict : std::uint8_t {
+  // Admit and execute the request as usual. It may also be refused, even if it is a resend.
+  kExecute,
+  // Ask again after the gate's wakeup. The client's later requests wait too.
+  kWait,
+  // The receipt could not carry the client's earlier replies. Ask again after acknowledge().
+  kAwaitAcknowledgement,
+
+  // These four answer the request, which must not execute. Their replies need no keep_reply().
+  kStoredReply,  // See Decision::reply.
+  kUncertain,    // It may have been executed, but its reply was too large or has expired.
+  kOutOfOrder,   // It has changed nothing, and a later request has. Refuse it.
+  kStaleStamp,   // It has changed nothing. Refuse it, and pass Decision::floor to the origin.
+
+  // A later generation has replaced this one. Execute and answer nothing more of this origin.
+  kSuperseded,
+  // End the stream without a reply, and execute none of its later requests. The endpoint resends
+  // them on a new one. See Decision::admission.
+  kEndStream,
+};
+
+struct Decision {
+  Verdict verdict = Verdict::kExecute;
+  // With kEndStream, this is kExecute unless the shard did not admit the request's slot.
+  Admission admission{};
+  // With kStoredReply, these are the arguments of keep_reply(), or 0 and the reply of a receipt.
+  // The view is valid until the next call of the recorder or the shard.
+  std::uint8_t outcome = 0;
+  std::string_view reply;
+  Stamp floor = 0;  // With kStaleStamp, only higher stamps can execute.
+};
+
+class OutcomeRecorder {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // get_status() is no longer kExecute. This may come from inside another recorder's
+    // check_request(), and the callback rule of docs/contributors/architecture.md applies.
+    virtual void handle_path_end(OutcomeRecorder& recorder) = 0;
+  };
+
+  // It belongs to the present term, and logs nothing before the first request. While it exists, the
+  // origin's entry does not expire. Precondition: the cluster version is at least k4.
+  OutcomeRecorder(Shard& shard, OriginId origin_id, Path path, Owner& owner);
+  OutcomeRecorder(const OutcomeRecorder&) = delete;
+  OutcomeRecorder& operator=(const OutcomeRecorder&) = delete;
+  ~OutcomeRecorder();
+
+  // Returns kExecute, or for good kSuperseded or kEndStream. No request of this path may then start
+  // or continue a write, which includes the retry of a blocked one.
+  Verdict get_status() const { return status_; }
+  // It expires when the status changes, or with the recorder. See Session::find_write_permit().
+  std::shared_ptr<const void> get_write_permit() const;
+
+  // Call it in the order of each client's requests. It may be repeated until the request has a
+  // reply. An ordinary request costs a few comparisons.
+  Decision check_request(const RequestIdentity& request, bool may_write, ReplyGate& gate);
+  // Appends the receipt of the record that is about to be logged.
+  void write_receipt(const RequestIdentity& request, std::string_view reply, std::string& output);
+  // Keeps the reply or refusal of a request without a receipt, which the receipt of a later write
+  // may have to carry. The shard does not interpret `outcome`.
+  void keep_reply(const RequestIdentity& request, std::string_view reply, std::uint8_t outcome);
+  // May be called at any time, also ahead of earlier requests that still wait.
+  void acknowledge(const Acknowledgement& acknowledgement);
+
+  // Returns the size of the kept replies, which is bounded.
+  std::size_t get_memory_bytes() const;
+
+ private:
+  struct State;
+
+  Verdict status_ = Verdict::kExecute;
+  const std::unique_ptr<State> state_;
+};
+
+}  // namespace keelkv::shard
