@@ -1,6 +1,8 @@
 #include "server/connection/client_connection.h"
 
 #include "commands/command_error.h"
+#include "server/endpoint/endpoint_channel.h"
+#include "server/forwarding/gateway_client.h"
 #include "server/request_scheduler.h"
 
 namespace keelkv::server {
@@ -28,7 +30,15 @@ ClientConnection::~ClientConnection() {
 }
 
 void ClientConnection::use_gateway() {
-  gateway_client_ = std::make_unique<GatewayClient>(get_port_executor().get_gateway(), *this);
+  auto channel = std::make_unique<GatewayClient>(get_port_executor().get_gateway(), *this);
+  gateway_client_ = channel.get();
+  channel_ = std::move(channel);
+}
+
+void ClientConnection::use_endpoint_channel() {
+  auto channel = std::make_unique<EndpointChannel>(*this);
+  endpoint_channel_ = channel.get();
+  channel_ = std::move(channel);
 }
 
 void ClientConnection::require_operator(io::EventLoop& loop) {
@@ -141,14 +151,13 @@ void ClientConnection::close_with_error(std::string_view error) {
 // --- Turns and output ---
 
 bool ClientConnection::waits_for_other_clients() const {
-  return gateway_client_ && is_waiting() ? gateway_client_->is_waiting_for_link()
-                                         : Session::waits_for_other_clients();
+  return channel_ && is_waiting() ? channel_->is_waiting_for_link()
+                                  : Session::waits_for_other_clients();
 }
 
 void ClientConnection::prefetch_buffers(std::size_t request_count) const {
   store::prefetch_line(transport_.get());
-  gateway_client_ ? store::prefetch_bytes(gateway_client_.get(), sizeof(GatewayClient))
-                  : Session::prefetch_buffers(request_count);
+  channel_ ? channel_->prefetch_state() : Session::prefetch_buffers(request_count);
 }
 
 void ClientConnection::handle_wakeup() {
@@ -164,7 +173,7 @@ void ClientConnection::handle_wakeup() {
 
 void ClientConnection::finish_turn(bool is_input_exhausted) {
   end_parsing(is_input_exhausted);
-  if (gateway_client_) gateway_client_->finish_turn();
+  if (channel_) channel_->finish_turn();
   if (phase_ >= Phase::kFinalTurn || peer_state_ != PeerState::kConnected) [[unlikely]] {
     update_closing(is_input_exhausted);
   }
@@ -188,11 +197,11 @@ void ClientConnection::release_replies() {
     }
   }
   socket_queued_bytes_ = is_disconnected ? 0 : transport_->get_queued_bytes();
-  if (gateway_client_) gateway_client_->flush(is_output_full());
+  if (channel_) channel_->flush(is_output_full());
   if (!gate.is_empty()) return;
   get_output().forget_released_replies();
   if (phase_ >= Phase::kClosing && !expects_callback() &&
-      (!has_forwarded_request() || gateway_client_->is_abandoned()))
+      (!has_forwarded_request() || channel_->is_abandoned()))
     is_disconnected ? abort() : transport_->close_after_flush();
 }
 
@@ -237,7 +246,7 @@ void ClientConnection::update_flow_control(bool is_input_exhausted) {
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
   }
-  const std::size_t forwarded_bytes = gateway_client_ ? gateway_client_->get_buffered_bytes() : 0;
+  const std::size_t forwarded_bytes = channel_ ? channel_->get_buffered_bytes() : 0;
   const BufferUsage usage{
       .input_bytes = get_input().get_size(),
       .unsent_bytes = get_unsent_bytes(),
@@ -309,7 +318,7 @@ bool ClientConnection::waits_for_client() const {
 }
 
 void ClientConnection::refuse_input(std::size_t byte_count) {
-  if (has_pending_request() || gateway_client_) return Session::refuse_input(byte_count);
+  if (has_pending_request() || channel_) return Session::refuse_input(byte_count);
   get_port_executor().get_context().memory_budget->record_refusal();
   get_reply().write_error("OOM the request does not fit below 'maxmemory'; it was not executed");
   close_after_replies();
@@ -319,7 +328,7 @@ void ClientConnection::free_empty_buffers() {
   Session::free_empty_buffers();
   transport_->free_empty_buffers();
   pending_requests_.free_empty_buffers();
-  if (gateway_client_) gateway_client_->free_empty_buffers();
+  if (channel_) channel_->free_empty_buffers();
 }
 
 // --- Closing ---
@@ -329,8 +338,7 @@ void ClientConnection::update_closing(bool is_input_exhausted) {
   // An element popped for a client that has left would be lost. One that stays gets its reply.
   const bool is_abandoned =
       is_closing() && (is_blocked() || is_blocked_on_primary() || has_abandoned_pop());
-  const bool may_block =
-      is_blocked() || (gateway_client_ && gateway_client_->has_blocking_request());
+  const bool may_block = is_blocked() || (channel_ && channel_->has_blocking_request());
   const bool expects_more =
       phase_ < Phase::kInputEnded && (get_input().get_size() > 0 || may_block);
   if (!is_abandoned && (!is_executed || expects_more)) return;
@@ -383,7 +391,7 @@ void ClientConnection::abort() {
 }
 
 void ClientConnection::close_or_abort() {
-  const bool may_take_element = gateway_client_ && gateway_client_->has_blocking_request();
+  const bool may_take_element = channel_ && channel_->has_blocking_request();
   // A client with more queued output is not reading, and would keep its connection for ever.
   (may_take_element && transport_->get_queued_bytes() <= BufferAccount::kUnreservedBytes)
       ? close_after_replies()

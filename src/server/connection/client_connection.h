@@ -15,12 +15,15 @@
 #include "server/connection/fan_out_guard.h"
 #include "server/connection/pending_requests.h"
 #include "server/connection/publish_guard.h"
+#include "server/connection/remote_channel.h"
 #include "server/connection/resend_guard.h"
-#include "server/forwarding/gateway_client.h"
 #include "server/overflow_admission.h"
 #include "server/session.h"
 
 namespace keelkv::server {
+
+class EndpointChannel;
+class GatewayClient;
 
 // Checks each request once, executes it if it concerns the connection, and otherwise submits it to
 // a ShardChannel. It sends the replies in the order of the requests.
@@ -47,6 +50,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
 
   // Makes the port's gateway send this client's data commands to the primary.
   void use_gateway();
+  // Makes the worker's endpoint streams carry this client's data commands to every shard.
+  void use_endpoint_channel();
   // Call this for a new connection beyond max_clients.
   void require_operator(io::EventLoop& loop);
   // Follows a change of the users. Returns false if the connection must close, because its user
@@ -93,10 +98,12 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   // --- For the channel to the primary ---
 
   bool uses_gateway() const { return gateway_client_ != nullptr; }
+  // The result is null unless this is a connection of an endpoint.
+  EndpointChannel* find_endpoint_channel() const { return endpoint_channel_; }
   PendingRequests& get_pending_requests() { return pending_requests_; }
   const PendingRequests& get_pending_requests() const { return pending_requests_; }
   bool has_forwarded_request() const { return !pending_requests_.is_empty(); }
-  bool is_blocked_on_primary() const { return gateway_client_ && gateway_client_->is_blocked(); }
+  bool is_blocked_on_primary() const { return channel_ && channel_->is_blocked(); }
   // See PublishGuard::record_failure().
   [[gnu::cold]] bool record_write_failure(const Failure& failure);
 
@@ -117,10 +124,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   void handle_repeated_blocking() override;
   void finish_request(std::size_t reply_begin) override;
   void handle_wakeup() override;
-  bool only_forwards() const override {
-    return gateway_client_ && !is_read_only() &&
-           !get_port_executor().get_gateway().has_local_stream();
-  }
+  bool only_forwards() const override { return channel_ && channel_->only_forwards(); }
   bool waits_for_other_clients() const override;
   bool can_execute() const override {
     return phase_ < Phase::kClosing && !has_pending_request() && !is_output_full() &&
@@ -226,7 +230,10 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   bool is_input_paused_ = false;
   std::size_t socket_queued_bytes_ = 0;  // Each release of replies updates this.
   const std::unique_ptr<ClientTransport> transport_;
-  std::unique_ptr<GatewayClient> gateway_client_;
+  // It is null on a direct address. Otherwise one of the two pointers below refers to it.
+  std::unique_ptr<RemoteChannel> channel_;
+  GatewayClient* gateway_client_ = nullptr;
+  EndpointChannel* endpoint_channel_ = nullptr;
   std::unique_ptr<ClientTracker> tracker_;
   PendingRequests pending_requests_{*this};
   std::unique_ptr<InputMemoryWait> input_memory_wait_;

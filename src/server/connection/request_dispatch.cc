@@ -1,5 +1,6 @@
 // The path of one request through a ClientConnection: its checks, its channel and its reply.
 #include "server/connection/client_connection.h"
+#include "server/forwarding/gateway_client.h"
 
 namespace keelkv::server {
 
@@ -36,7 +37,7 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
   }
   if (!is_waiting()) [[likely]] {
     fan_out_guard_.begin_request();
-    if (request.spec != nullptr && request.spec->has_flag(commands::kBlocking) && !gateway_client_)
+    if (request.spec != nullptr && request.spec->has_flag(commands::kBlocking) && !channel_)
       resend_guard_.begin_blocking_command(request);
   }
   is_awaiting_lease_ = false;
@@ -48,7 +49,7 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
     now = get_port_executor().read_clock();
   if (!end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); }))
     return false;
-  if (dispatch == Dispatch::kForwarded) gateway_client_->start_request(request, now);
+  if (dispatch == Dispatch::kForwarded) channel_->start_request(request, now);
   return true;
 }
 
@@ -64,8 +65,7 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
     if (!spec.has_flag(kNotQueued)) return queue_command(request);
     if (const auto dispatch = check_publishing_block(spec)) return *dispatch;
   }
-  if (gateway_client_ && gateway_client_->accepts_request(spec))
-    return gateway_client_->submit_request(request);
+  if (channel_ && channel_->accepts_request(spec)) return channel_->submit_request(request);
   return execute_locally(request);
 }
 
@@ -73,8 +73,7 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
     const ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
   if (const auto dispatch = check_abandoned_pop(spec)) return dispatch;
-  if (gateway_client_ && (gateway_client_->must_wait(spec) ||
-                          gateway_client_->must_wait_for_link(request.bytes.size()))) {
+  if (channel_ && channel_->must_wait(request)) {
     if (spec.has_keys()) mark_key_use();
     return postpone_request();  // The forwarded requests have their own timeouts.
   }
@@ -157,6 +156,7 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
 
 std::optional<Dispatch> ClientConnection::check_moves(const ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
+  if (endpoint_channel_ != nullptr) return std::nullopt;  // Each shard checks a slot range.
   const ShardScope scope = find_scope(request);
   if (scope.is_empty() && spec.has_flag(kHasToken | kExecutesQueue)) return std::nullopt;
   // Slots can move while an earlier request blocks, so the check below must follow its reply.
@@ -190,7 +190,7 @@ Dispatch ClientConnection::queue_command(const ClientRequest& request) {
   if (gateway_client_) {
     if (request.slot && !get_locator().may_forward(request.slot, get_view()))
       return refuse_request(make_redirection(request.slot));
-  } else if (request.slot && !spec.has_flag(commands::kChannelKeys)) {
+  } else if (!channel_ && request.slot && !spec.has_flag(commands::kChannelKeys)) {
     ShardExecutor& executor = get_executor();
     if (const auto dispatch =
             executor.check_admission(executor.make_operation(spec.flags, request.slot))) {
@@ -260,8 +260,7 @@ void ClientConnection::begin_block() {
 
 bool ClientConnection::prepare_shedding(const CommandSpec& spec, Arguments arguments) {
   // A gateway holds a refusal until the earlier requests have their replies.
-  if (gateway_client_ && gateway_client_->get_buffered_bytes() > 2 * kMaxForwardedRequestBytes)
-    return false;
+  if (channel_ && channel_->get_buffered_bytes() > 2 * kMaxForwardedRequestBytes) return false;
   if (tracker_) tracker_->begin_request(spec, arguments);
   if (spec.has_flag(kExecutesQueue)) begin_block();
   return true;
@@ -301,7 +300,7 @@ void ClientConnection::handle_error_reply(const Failure* failure, std::size_t re
     const bool is_block = get_last_command()->has_flag(kExecutesQueue);
     const bool may_write = is_block ? is_writing_block_ : get_last_command()->has_flag(kWriteFlags);
     // Like Outcome::kBehindFailedWrite, a gateway's own refusal of a block is no further failure.
-    if (may_write && !(gateway_client_ && is_block && failure->repeats_earlier_failure))
+    if (may_write && !(channel_ && is_block && failure->repeats_earlier_failure))
       record_write_failure(*failure);
   }
   if (find_command_queue() != nullptr) resend_guard_.handle_queuing_error(failure, reply_begin);
@@ -339,8 +338,7 @@ bool ClientConnection::is_monitored() const {
 }
 
 void ClientConnection::unblock(std::optional<Failure> failure) {
-  gateway_client_ ? gateway_client_->unblock(std::move(failure))
-                  : get_executor().unblock(std::move(failure));
+  channel_ ? channel_->unblock(std::move(failure)) : get_executor().unblock(std::move(failure));
 }
 
 }  // namespace keelkv::server

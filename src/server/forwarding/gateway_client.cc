@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "server/connection/client_connection.h"
-#include "server/connection/split_block.h"
 #include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/forwarded_client.h"
 #include "server/forwarding/gateway.h"
@@ -12,18 +11,13 @@
 
 namespace keelkv::server {
 
-using commands::Arguments;
 using commands::CommandSpec;
 
 namespace {
 
-// ForwardedClient::take_framing() consumes these without a reply.
-constexpr std::string_view kMultiRequest = "*1\r\n$5\r\nMULTI\r\n";
+// ForwardedClient::take_framing() consumes this without a reply.
 constexpr std::string_view kUnwatchRequest = "*1\r\n$7\r\nUNWATCH\r\n";
-constexpr std::string_view kExecRequest = "*1\r\n$4\r\nEXEC\r\n";
 
-// The gateway's own record of a WATCH only shows that one is in effect.
-constexpr std::size_t kMaxRecordedWatchCount = 1024;
 constexpr std::size_t kMaxRecoveredBytes = 16 * kMiB;
 constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
 constexpr std::string_view kReplyTooLargeError =
@@ -31,22 +25,10 @@ constexpr std::string_view kReplyTooLargeError =
 // This ends a request that every stream fails to complete, perhaps because of that request.
 constexpr int kMaxResendCount = 3;
 
-bool is_forwarded(const CommandSpec& spec) {
-  return spec.handler != nullptr || spec.has_flag(kHasToken);
-}
-
-bool is_transaction_command(const CommandSpec& spec) {
-  return (spec.categories & commands::kTransactionCategory) != 0;
-}
-
-bool must_split(const CommandQueue& queue) {
-  return !AtomicRequest{.block = queue.commands}.is_repeatable();
-}
-
 }  // namespace
 
 GatewayClient::GatewayClient(Gateway& gateway, ClientConnection& client)
-    : gateway_(gateway), client_(client) {
+    : RemoteChannel(client), gateway_(gateway) {
   std::tie(index_, first_sequence_) = gateway_.add_client(*this);
   initial_sequence_ = first_sequence_;
 }
@@ -62,6 +44,12 @@ bool GatewayClient::has_blocking_request() const {
   return last_blocking_sequence_ >= first_sequence_;
 }
 
+bool GatewayClient::only_forwards() const {
+  return !client_.is_read_only() && !gateway_.has_local_stream();
+}
+
+void GatewayClient::prefetch_state() const { store::prefetch_bytes(this, sizeof(*this)); }
+
 void GatewayClient::wake() { client_.wake(); }
 
 ClientTracker* GatewayClient::find_tracker(SequenceNumber sequence) const {
@@ -70,23 +58,17 @@ ClientTracker* GatewayClient::find_tracker(SequenceNumber sequence) const {
 
 // --- Requests ---
 
-bool GatewayClient::must_wait(const CommandSpec& spec) {
-  const CommandQueue* const queue = client_.find_command_queue();
-  const bool keeps_order =
-      spec.has_flag(kExecutesQueue) && queue != nullptr
-          ? client_.get_executor().needs_keyspace(*queue) && !must_split(*queue)
-          : is_forwarded(spec) || is_transaction_command(spec) ||
-                (queue != nullptr && !spec.has_flag(kNotQueued)) || spec.name == "ping" ||
-                spec.name == "client|caching";
-  if (keeps_order) [[likely]] {
+bool GatewayClient::must_wait(const ClientRequest& request) {
+  if (keeps_order(*request.spec)) [[likely]] {
     return requests_.size() >= gateway_.get_max_request_count() ||
            request_bytes_.size() + client_.get_pending_requests().get_buffered_bytes() >=
-               kMaxForwardedRequestBytes;
+               kMaxForwardedRequestBytes ||
+           must_wait_for_link(request.bytes.size());
   }
   if (has_unanswered_request()) return true;
   // The command may be AUTH or HELLO. Waiting keeps the state equal for all unanswered requests.
   state_.reset();
-  return false;
+  return must_wait_for_link(request.bytes.size());
 }
 
 bool GatewayClient::try_set_move_check(const MoveCheck& check) {
@@ -98,7 +80,10 @@ bool GatewayClient::try_set_move_check(const MoveCheck& check) {
 }
 
 bool GatewayClient::accepts_request(const CommandSpec& spec) {
-  if (!is_forwarded(spec)) return spec.has_flag(kExecutesQueue) && accepts_block();
+  if (!is_forwarded(spec)) {
+    return spec.has_flag(kExecutesQueue) && accepts_block() &&
+           !client_.get_command_queue().has_several_slots;
+  }
   if (client_.is_read_only() && may_read_locally(spec)) [[unlikely]] {
     client_.get_port_executor().refresh_shard_time();
     return false;
@@ -113,7 +98,7 @@ Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
   ForwardedRequest* const request = add_request(spec.flags, slot, /*is_block=*/false);
   if (request == nullptr) return Dispatch::kRefused;
   request->is_repeatable_read = is_repeatable_read(spec);
-  request->has_tracked_script = is_tracked_script(spec);
+  request->has_tracked_script = client_.find_tracker() != nullptr && is_tracked_script(spec);
   if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
     request->may_block = true;
     request->is_timed_pop = is_timed_pop(spec, arguments);
@@ -129,18 +114,9 @@ Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
   append_request_bytes(*request, request_bytes);
   if (spec.handler != nullptr && is_transaction_command(spec)) [[unlikely]] {
     is_primary_watching_ = true;
-    for (const std::string_view key :
-         arguments.subspan(1, std::min(arguments.size() - 1, kMaxRecordedWatchCount))) {
-      client_.get_watches().add_key(key, /*key_exists=*/false);
-    }
+    record_watch(arguments);
   }
   return Dispatch::kForwarded;
-}
-
-// IDEMPOTENT may wrap a script.
-bool GatewayClient::is_tracked_script(const CommandSpec& spec) const {
-  return client_.find_tracker() != nullptr && client_.find_tracker()->is_request_cached() &&
-         ((spec.categories & commands::kScriptingCategory) != 0 || spec.has_flag(kHasToken));
 }
 
 // Stock clients take a gateway for a primary, so a read must see what any of its clients has seen.
@@ -154,38 +130,19 @@ bool GatewayClient::may_read_locally(const CommandSpec& spec) {
           reach_injection_point("bug_read_before_released_write"));
 }
 
-bool GatewayClient::accepts_block() const {
-  const CommandQueue* const queue = client_.find_command_queue();
-  if (queue == nullptr || queue->has_rejected_command || queue->has_several_slots ||
-      !client_.get_executor().needs_keyspace(*queue)) {
-    return false;
-  }
-  // EXEC refuses a misplaced token, which would seem to be the first command on the primary.
-  const auto is_token = [](const QueuedCommand& queued) {
-    return queued.spec->has_flag(kHasToken);
-  };
-  return !must_split(*queue) ||
-         std::ranges::none_of(std::span(queue->commands).subspan(1), is_token);
-}
-
 Dispatch GatewayClient::submit_block() {
   const CommandQueue* const queue = client_.find_command_queue();
   const bool is_split = must_split(*queue);
   Dispatch dispatch = Dispatch::kRefused;
-  if (const auto error = is_split ? check_block_permissions(
-                                        client_.get_executor().get_environment(), queue->commands)
-                                  : std::nullopt) {
-    client_.write_failure(make_rejection(*error));
-  } else if (ForwardedRequest* request =
-                 add_request(queue->flags, queue->slot, /*is_block=*/true)) {
+  ForwardedRequest* const request = is_split && !check_split_block(*queue)
+                                        ? nullptr
+                                        : add_request(queue->flags, queue->slot, /*is_block=*/true);
+  if (request != nullptr) {
     const bool has_prefix = request->byte_count > 0;
-    append_request_bytes(*request, kMultiRequest);
-    for (const QueuedCommand& command : queue->commands) {
-      request->has_tracked_script |= is_tracked_script(*command.spec);
-      if (SplitBlock::executes_on_primary(*command.spec))
-        append_command(*request, command.arguments.get());
-    }
-    append_request_bytes(*request, kExecRequest);
+    const std::size_t previous_size = request_bytes_.size();
+    encode_block(*queue, request_bytes_.get_tail());
+    request->byte_count += request_bytes_.size() - previous_size;
+    request->has_tracked_script = has_tracked_script(*queue);
     is_primary_watching_ = false;
     dispatch = Dispatch::kForwarded;
     if (is_split) {
@@ -248,12 +205,6 @@ void GatewayClient::forbid_all_messages() {
 void GatewayClient::append_request_bytes(ForwardedRequest& request, std::string_view bytes) {
   request_bytes_.get_tail().append(bytes);
   request.byte_count += bytes.size();
-}
-
-void GatewayClient::append_command(ForwardedRequest& request, Arguments arguments) {
-  const std::size_t previous_size = request_bytes_.size();
-  resp::ReplyWriter(request_bytes_.get_tail()).write_bulk_string_array(arguments);
-  request.byte_count += request_bytes_.size() - previous_size;
 }
 
 std::size_t GatewayClient::get_buffered_bytes() const {

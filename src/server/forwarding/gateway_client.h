@@ -8,9 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "server/executor/command_queue.h"
-#include "server/executor/failure.h"
-#include "server/executor/shard_channel.h"
+#include "server/connection/remote_channel.h"
 #include "server/forwarding/fifo_buffer.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/protocol.h"
@@ -20,76 +18,53 @@
 
 namespace keelkv::server {
 
-class ClientConnection;
 class ClientTracker;
 struct Completion;
 
-class GatewayClient final : public ShardChannel {
+class GatewayClient final : public RemoteChannel {
  public:
   GatewayClient(Gateway& gateway, ClientConnection& client);
-  GatewayClient(const GatewayClient&) = delete;
-  GatewayClient& operator=(const GatewayClient&) = delete;
   ~GatewayClient() override;
 
-  // --- For the dispatch of a request ---
-
-  // Returns whether the next request must wait for replies: because the session has no credit, or
-  // because it executes here and must not overtake the forwarded ones.
-  bool must_wait(const commands::CommandSpec& spec);
-  // Returns whether other sessions have filled the link. The next request, of `byte_count`, then
-  // waits outside this client, where it can still be refused.
-  bool must_wait_for_link(std::size_t byte_count) {
-    if (!gateway_.has_space_waiters()) [[likely]] {
-      return false;
-    }
-    link_wait_sequence_ = get_next_sequence();
-    return !gateway_.has_space(index_, byte_count);
-  }
-  // Returns whether the next request waits for room on the link, or because of overload.
-  bool is_waiting_for_link() const {
+  // RemoteChannel
+  bool must_wait(const ClientRequest& request) override;
+  bool is_waiting_for_link() const override {
     const std::size_t max_count = gateway_.get_max_request_count();
     return link_wait_sequence_ == get_next_sequence() ||
            (max_count < kMaxForwardedRequestCount && requests_.size() >= max_count);
   }
-  // Returns whether a request outside MULTI, or an EXEC, belongs on the primary.
-  bool accepts_request(const commands::CommandSpec& spec);
-  // ShardChannel
+  bool accepts_request(const commands::CommandSpec& spec) override;
   Dispatch submit_request(const ClientRequest& request) override;
-  // Follows the connection's last step for a request that submit_request() has taken. If the
-  // primary is this copy and nothing waits there, it executes the request at once, and advances
-  // `now`.
-  void start_request(const ClientRequest& request, MonotonicTime& now) {
+  // Executes the request at once if the primary is this copy and nothing waits there.
+  void start_request(const ClientRequest& request, MonotonicTime& now) override {
     if (gateway_.has_local_stream()) execute_locally(request, now);
   }
+  bool only_forwards() const override;
+  void prefetch_state() const override;
+  void finish_turn() override;
+  void flush(bool is_output_full) override;
+  bool is_blocked() const override {
+    return blocked_sequence_ == first_sequence_ || is_abandoned();
+  }
+  bool has_blocking_request() const override;
+  bool is_abandoned() const override { return withheld_sequence_ == first_sequence_; }
+  void unblock(std::optional<Failure> failure) override;
+  // Also acknowledges the last replies, which the primary keeps until then.
+  void free_empty_buffers() override;
+  std::size_t get_buffered_bytes() const override;
+
+  // --- For the dispatch of a request ---
+
   // Makes the primary apply `check` to the next request. Returns false if that must wait, because
   // the unanswered requests have another.
   bool try_set_move_check(const MoveCheck& check);
   // Makes the primary answer the current read, which this copy cannot answer at once.
   void forbid_local_read() { is_local_read_forbidden_ = true; }
 
-  // --- For the connection ---
-
-  // Ends a turn of the connection.
-  void finish_turn();
-  // Sends the new requests and grants credit. Call it after each turn and each wakeup.
-  void flush(bool is_output_full);
-  bool has_unanswered_request() const { return !requests_.empty(); }
-  // Returns whether the oldest request waits for a key on the primary.
-  bool is_blocked() const { return blocked_sequence_ == first_sequence_ || is_abandoned(); }
-  // Returns whether an unanswered request is a blocking command, which may have taken an element.
-  bool has_blocking_request() const;
-  // Returns whether it is certain that the oldest will take no element, because the client is
-  // leaving.
-  bool is_abandoned() const { return withheld_sequence_ == first_sequence_; }
-  // See ShardExecutor::unblock(). Precondition: is_blocked().
-  void unblock(std::optional<Failure> failure);
-  // Also acknowledges the last replies, which the primary keeps until then.
-  void free_empty_buffers();
-  std::size_t get_buffered_bytes() const;
-
   // --- For the gateway ---
 
   void wake();
+  bool has_unanswered_request() const { return !requests_.empty(); }
   // Returns null unless this client has sent the request `sequence`, and tracks keys.
   ClientTracker* find_tracker(SequenceNumber sequence) const;
   // Returns whether the primary may have an unanswered request.
@@ -141,7 +116,15 @@ class GatewayClient final : public ShardChannel {
 
   SequenceNumber get_next_sequence() const { return first_sequence_ + requests_.size(); }
   bool may_read_locally(const commands::CommandSpec& spec);
-  bool accepts_block() const;
+  // Returns whether other sessions have filled the link. The next request, of `byte_count`, then
+  // waits outside this client, where it can still be refused.
+  bool must_wait_for_link(std::size_t byte_count) {
+    if (!gateway_.has_space_waiters()) [[likely]] {
+      return false;
+    }
+    link_wait_sequence_ = get_next_sequence();
+    return !gateway_.has_space(index_, byte_count);
+  }
   Dispatch submit_block();
   void execute_locally(const ClientRequest& request, MonotonicTime& now);
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
@@ -153,7 +136,6 @@ class GatewayClient final : public ShardChannel {
   // Calls forbid_messages() for each unanswered request.
   [[gnu::cold]] void forbid_all_messages();
   void append_request_bytes(ForwardedRequest& request, std::string_view bytes);
-  void append_command(ForwardedRequest& request, commands::Arguments arguments);
   void send_state();
   void send_requests(std::size_t byte_count);
   std::size_t get_sendable_bytes() const;
@@ -161,7 +143,6 @@ class GatewayClient final : public ShardChannel {
   void redirect_blocked_request();
   void report_end_of_input();
   bool handle_script_reads(const Item& item);
-  bool is_tracked_script(const commands::CommandSpec& spec) const;
   void send_unblock();
   void handle_blocking(const Item& item);
   void resolve_interrupted_read();
@@ -184,7 +165,6 @@ class GatewayClient final : public ShardChannel {
   Failure make_lost_contact_failure() const;
 
   Gateway& gateway_;
-  ClientConnection& client_;
   SessionIndex index_ = 0;
   bool is_known_to_primary_ = false;
   bool must_send_state_ = true;

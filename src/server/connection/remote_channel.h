@@ -1,0 +1,92 @@
+// This file defines the channel of a connection whose data commands may execute on another worker
+// or node: a GatewayClient for a site address, and an EndpointChannel for an endpoint.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+#include "server/executor/command_queue.h"
+#include "server/executor/failure.h"
+#include "server/executor/session_row.h"
+#include "server/executor/shard_channel.h"
+
+namespace keelkv::server {
+
+class ClientConnection;
+
+// Keeps each request that it takes until it has passed the reply to the connection's
+// PendingRequests, in the order of the requests.
+class RemoteChannel : public ShardChannel {
+ public:
+  explicit RemoteChannel(ClientConnection& client) : client_(client) {}
+  RemoteChannel(const RemoteChannel&) = delete;
+  RemoteChannel& operator=(const RemoteChannel&) = delete;
+
+  // --- For the dispatch of a request ---
+
+  // Returns whether `request` must stay in the input: because a window is full, or because it
+  // executes on the connection and must not overtake the unanswered requests.
+  virtual bool must_wait(const ClientRequest& request) = 0;
+  // Returns whether the next request waits for room on a link, or because of overload.
+  virtual bool is_waiting_for_link() const = 0;
+  // Returns whether a request outside MULTI, or an EXEC, belongs on a primary.
+  virtual bool accepts_request(const commands::CommandSpec& spec) = 0;
+  // Follows the connection's last step for a request that submit_request() has taken. It may
+  // execute the request at once, and then advances `now`.
+  virtual void start_request(const ClientRequest& request, MonotonicTime& now) = 0;
+
+  // --- For the connection ---
+
+  // Returns whether no request of the connection uses the data of its port's copy.
+  virtual bool only_forwards() const = 0;
+  virtual void prefetch_state() const = 0;
+  // Ends a turn of the connection.
+  virtual void finish_turn() = 0;
+  // Sends the new requests and grants credit. Call it after each turn and each wakeup.
+  virtual void flush(bool is_output_full) = 0;
+  // Returns whether the oldest request waits for a key on the primary.
+  virtual bool is_blocked() const = 0;
+  // Returns whether an unanswered request is a blocking command, which may have taken an element.
+  virtual bool has_blocking_request() const = 0;
+  // Returns whether it is certain that the oldest will take no element, because the client is
+  // leaving.
+  virtual bool is_abandoned() const = 0;
+  // See ShardExecutor::unblock(). Precondition: is_blocked().
+  virtual void unblock(std::optional<Failure> failure) = 0;
+  virtual void free_empty_buffers() = 0;
+  virtual std::size_t get_buffered_bytes() const = 0;
+
+ protected:
+  static bool is_forwarded(const commands::CommandSpec& spec) {
+    return spec.handler != nullptr || spec.has_flag(kHasToken);
+  }
+  static bool is_transaction_command(const commands::CommandSpec& spec) {
+    return (spec.categories & commands::kTransactionCategory) != 0;
+  }
+  // Returns whether the block is a SplitBlock.
+  static bool must_split(const CommandQueue& queue);
+
+  // Returns whether the request may follow unanswered ones.
+  bool keeps_order(const commands::CommandSpec& spec) const {
+    return is_forwarded(spec) || keeps_order_without_keyspace(spec);
+  }
+  // Returns whether the EXEC of the open block belongs on a primary.
+  bool accepts_block() const;
+  // Returns false after writing the refusal of a SplitBlock that the user may not execute.
+  bool check_split_block(const CommandQueue& queue);
+  // Appends the requests that execute `queue` on a primary, from MULTI to EXEC, to `bytes`.
+  static void encode_block(const CommandQueue& queue, std::string& bytes);
+  // Returns whether the primary must report the keys that the command or block reads.
+  bool is_tracked_script(const commands::CommandSpec& spec) const;
+  bool has_tracked_script(const CommandQueue& queue) const;
+  // The connection's own record of a WATCH only shows that one is in effect.
+  void record_watch(commands::Arguments arguments);
+
+  ClientConnection& client_;
+
+ private:
+  bool keeps_order_without_keyspace(const commands::CommandSpec& spec) const;
+};
+
+}  // namespace keelkv::server
