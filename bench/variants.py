@@ -11,12 +11,14 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     generator     the executable whose `bench` applies the load
     relay         the executable whose `relay` delays the traffic between sites
     clients       puts a third of the clients in each site, behind the relay, and gives them
-                  "direct" or "site" addresses; adds the traffic between sites to the row
+                  "direct" or "site" addresses, or their site's "cluster" or "standalone" endpoints;
+                  adds the traffic between sites to the row
     sites         the sites that have clients, such as "ac"
     delay         the delay between sites in each direction, in milliseconds
     delay.SITE    a further delay of that site's nodes, in milliseconds
     tls           "true" encrypts the traffic of clients and between nodes
     shards        the number of shards
+    data_nodes    the data nodes in each site
     workers       the workers of each data node; the default is that of `keelkv local up`
     fault         what happens halfway: crash, silence (of a site), handover, delay or none; adds
                   a line with the write outage and the number of elections
@@ -54,8 +56,8 @@ from comparison.servers import Server, run_process, start_keelkv, start_valkey
 from comparison.site_traffic import measure_site_traffic
 from comparison.stages import STAGE_HEADER, format_stages, scrape_nodes
 from comparison.thread_times import THREAD_HEADER, format_thread_times, sample_threads
-from harness import KEELKV, LocalCluster, wait_until
-from harness.client_sites import make_bench_site_options
+from harness import ENDPOINT_KINDS, KEELKV, LocalCluster, wait_until
+from harness.client_sites import make_bench_endpoint_options, make_bench_site_options
 from harness.processes import is_process_running, read_resident_bytes
 
 STRINGS = "bench.workload=strings,bench.skew=0"
@@ -86,15 +88,23 @@ SCENARIOS = {
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
 }
 SCENARIOS |= {
+    # These two are a game's traffic: every client has keys of all slots.
+    "scattered": f"{SCENARIOS['peak']},bench.players=200000,bench.scatter_slots=",
+    "unpipelined": f"{SCENARIOS['density']},shards=64,bench.players=200000,"
+    "bench.connections=10752,bench.scatter_slots=",
+    "multiplexed": "shards=64,bench.players=100000,bench.threads=1,bench.connections=1,"
+    "bench.pipeline=256,sites=a",
     "storm": f"{SCENARIOS['bursts']},disturbances=expiry+reconnects",
     "snapshots": f"{SCENARIOS['peak']},snapshots.min_log_size=1024GiB,disturbances=snapshots",
     "disk": f"{SCENARIOS['density']},disturbances=disk",
 }
-# For example, peak-direct and peak-site. The default three relay threads would be saturated.
+CLIENT_KINDS = ("direct", "site", *ENDPOINT_KINDS)
+# For example, scattered-cluster. The default three relay threads would be saturated.
 SCENARIOS |= {
-    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind},env.KEELKV_RELAY_THREADS={thread_count}"
-    for name in ("single", "density", "peak", "hot", "mix64k")
-    for kind, thread_count in (("direct", 6), ("site", 4))
+    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind},env.KEELKV_RELAY_THREADS="
+    + ("6" if kind == "direct" else "4")
+    for name in SCENARIOS
+    for kind in CLIENT_KINDS
 }
 HEADER = (
     "label k/s | write p50 p99 p99.9 max | read p50 p99, clean p99, hot p99"
@@ -163,6 +173,7 @@ def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[lis
         "executable": Path(executable).resolve(),
         "environment": variant.take_group("env."),
         "uses_tls": values.pop("tls", "") == "true",
+        "up_arguments": ("--data-nodes", values.pop("data_nodes", 1)),
     }
     server = cleanup.enter_context(
         start_keelkv(shard_count, worker_count, site_delay_ms=delay_ms, settings=values, **options)
@@ -236,14 +247,19 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
     fault_kind = variant.values.pop("fault", None)
     client_kind = variant.values.pop("clients", None)
     client_sites = variant.values.pop("sites", "abc")
-    if client_kind not in (None, "direct", "site"):
-        raise RuntimeError(f"clients={client_kind} is not direct or site")
+    if client_kind not in (None, *CLIENT_KINDS):
+        raise RuntimeError(f"clients={client_kind} is not one of {CLIENT_KINDS}")
     disturbance_names = variant.values.pop("disturbances", "").replace("+", " ").split()
     if unknown_names := set(disturbance_names) - set(DISTURBANCES):
         raise RuntimeError(f"disturbances {unknown_names} are not in {list(DISTURBANCES)}")
     with ExitStack() as cleanup:
         server, pid_groups = start_server(variant, cleanup)
-        if client_kind:
+        if client_kind == "standalone":  # It would load only one write per commit and connection.
+            del options["duration"], options["no_audit"]
+            options = load_data(server, **options) | {"duration": seconds, "no_audit": True}
+        if client_kind in ENDPOINT_KINDS:
+            options |= make_bench_endpoint_options(server.cluster, client_kind, client_sites)
+        elif client_kind:
             options |= make_bench_site_options(server.cluster, client_kind == "site", client_sites)
         is_keelkv = isinstance(server.cluster, LocalCluster)
         floor = measure_floor(server, FLOOR_SECONDS) if is_keelkv else {}

@@ -21,4 +21,18 @@ constexpr std::string_view get_endpoint_name(EndpointKind kind) {
                                              : "none";
 }
 
+// A data node's endpoints. The port 0 means that it does not have that one.
+struct EndpointPorts {
+  std::uint16_t cluster = 0;
+  std::uint16_t standalone = 0;
+
+  std::uint16_t& get_port(EndpointKind kind) {
+    return kind == EndpointKind::kCluster ? cluster : standalone;
+  }
+  std::uint16_t get_port(EndpointKind kind) const {
+    return kind == EndpointKind::kCluster ? cluster : standalone;
+  }
+  bool operator==(const EndpointPorts&) const = default;
+};
+
 }  // namespace keelkv

@@ -14,8 +14,9 @@ constexpr Duration kFailoverCheckInterval = 2500us;
 // Each query has its own handshake, and more of them would keep the servers unresponsive.
 constexpr Duration kTlsQueryInterval = 100ms;
 // These promise that the command was not executed, and that it may succeed later.
-constexpr auto kRetryCodes = std::to_array<std::string_view>(
-    {"ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS"});
+constexpr auto kRetryCodes =
+    std::to_array<std::string_view>({"UNAVAILABLE", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING",
+                                     "READONLY", "MASTERDOWN", "NOREPLICAS"});
 constexpr auto kRefusalCodes = std::to_array<std::string_view>({"OOM", "NOAUTH", "NOPERM"});
 
 bool is_one_of(std::string_view code, std::span<const std::string_view> codes) {

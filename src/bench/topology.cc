@@ -45,8 +45,13 @@ TopologyQuery::TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint,
 
 namespace {
 
-Result<Topology> fetch_topology(const Options& options) {
+bool names_only(const Topology& topology, const io::Endpoint& server) {
+  return topology.size() == 1 && topology.front().endpoints == std::vector{server};
+}
+
+Status add_client_groups(const Options& options, std::vector<ClientGroup>& groups) {
   io::EventLoop loop;
+  bool has_endpoint = false;
   std::vector<std::string> failures;
   for (const io::Endpoint& endpoint : options.seed_endpoints) {
     std::optional<Result<Topology>> answer;
@@ -54,11 +59,18 @@ Result<Topology> fetch_topology(const Options& options) {
                               [&answer](const Result<Topology>& topology) { answer = topology; });
     loop.run_until([&answer] { return answer.has_value(); },
                    MonotonicClock::now() + options.request_timeout);
-    if (answer && answer->has_value()) return *answer;
+    if (answer && answer->has_value()) {
+      const bool is_endpoint = names_only(**answer, endpoint);
+      if (is_endpoint || !has_endpoint) groups.push_back({options, **answer});
+      if (!is_endpoint) return {};
+      has_endpoint = true;
+      continue;
+    }
     failures.push_back(
         fmt::format("{}: {}", io::format_endpoint(endpoint),
                     answer ? client::get_cause(answer->error(), endpoint) : "timed out"));
   }
+  if (has_endpoint) return {};
   return make_error(ErrorCode::kUnavailable, "CLUSTER SLOTS failed on {}",
                     fmt::join(failures, "; "));
 }
@@ -68,14 +80,12 @@ Result<Topology> fetch_topology(const Options& options) {
 Result<std::vector<ClientGroup>> make_client_groups(const Options& options) {
   std::vector<ClientGroup> groups;
   for (const auto& [site, seeds] : options.seeds_by_site) {
-    Options& group_options = groups.emplace_back(options).options;
+    Options group_options = options;
     group_options.client_site = site;
     group_options.seed_endpoints = seeds;
+    KEELKV_RETURN_IF_ERROR(add_client_groups(group_options, groups));
   }
-  if (groups.empty()) groups.emplace_back(options);
-  for (ClientGroup& group : groups) {
-    KEELKV_ASSIGN_OR_RETURN(group.topology, fetch_topology(group.options));
-  }
+  if (groups.empty()) KEELKV_RETURN_IF_ERROR(add_client_groups(options, groups));
   return groups;
 }
 

@@ -14,7 +14,7 @@ namespace keelkv::bench {
 using client::SlotOwners;
 using Topology = client::SlotMap;
 
-// The clients in one site, or all clients if they have no sites.
+// The clients in one site, or all clients if they have no sites, or their share on one endpoint.
 struct ClientGroup {
   Options options;
   Topology topology;
@@ -38,7 +38,8 @@ class TopologyQuery {
   client::Connection connection_;
 };
 
-// Each group gets the first answer of its seeds, which are asked in order.
+// Each site gets the first answer of its seeds, which are asked in order. If those are endpoints,
+// which name only themselves, each one that answers gets a group.
 Result<std::vector<ClientGroup>> make_client_groups(const Options& options);
 
 }  // namespace keelkv::bench

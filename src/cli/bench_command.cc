@@ -281,7 +281,7 @@ void add_site_options(CLI::App& group, BenchArguments& arguments) {
   CLI::Option* server_sites =
       group
           .add_option("--server-site", arguments.server_sites,
-                      "The site and the first client port of each data node")
+                      "The site of each data node's first client port, and of each endpoint")
           ->type_name("SITE=HOST:PORT");
   group
       .add_option("--relay", arguments.relay_address,
@@ -304,7 +304,9 @@ void add_bench_command(CLI::App& application) {
   const auto arguments = std::make_shared<BenchArguments>();
   CLI::App& command = *application.add_subcommand(
       "bench", "Load data into any Redis Cluster, measure it, and check every answer");
-  command.add_option("--address", arguments->addresses, "One or more client addresses")
+  command
+      .add_option("--address", arguments->addresses,
+                  "One or more client addresses; the load is divided among endpoints")
       ->type_name("HOST:PORT")
       ->required();
   add_data_options(*command.add_option_group("Data"), *arguments);

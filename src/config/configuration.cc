@@ -103,6 +103,10 @@ std::vector<PortRange> list_port_ranges(const NodeConfiguration& node) {
   if (node.role == NodeRole::kData) {
     ranges.push_back({"client_port", node.client_port, node.client_port_count});
   }
+  if (const std::uint16_t port = node.endpoint_ports.cluster; port != 0)
+    ranges.push_back({"cluster_endpoint_port", port, 1});
+  if (const std::uint16_t port = node.endpoint_ports.standalone; port != 0)
+    ranges.push_back({"standalone_endpoint_port", port, 1});
   return ranges;
 }
 

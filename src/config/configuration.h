@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/endpoint_kind.h"
 #include "base/logging.h"
 #include "base/read_mode.h"
 #include "base/result.h"
@@ -48,6 +49,9 @@ struct NodeConfiguration {
   std::string client_host;  // It is advertised to clients. Defaults to `host`.
   std::uint16_t client_port = 0;
   std::uint16_t client_port_count = 512;
+  EndpointPorts endpoint_ports;
+  // The cluster endpoint's topology names this "HOST:PORT", unless it is empty.
+  std::string load_balancer_address;
   std::uint32_t worker_count = 0;      // 0 derives it from the available cores.
   std::uint64_t max_memory_bytes = 0;  // 0 derives it from the available memory.
 };

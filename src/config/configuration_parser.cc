@@ -6,6 +6,7 @@
 #include <set>
 
 #include "config/configuration.h"
+#include "config/default_endpoint_ports.h"
 #include "config/nesting_limit.h"
 #include "config/table_reader.h"
 #include "io/endpoint.h"
@@ -24,11 +25,7 @@ void read_cluster(TableReader& reader, ClusterSettings& settings) {
                       {"warning", LogLevel::kWarning},
                       {"error", LogLevel::kError}});
   reader.read_boolean("pin_threads", settings.pin_threads);
-  reader.read_string("relay_address", settings.relay_address);
-  if (const auto relay = io::parse_endpoint(settings.relay_address);
-      !relay && !settings.relay_address.empty()) {
-    reader.reject("relay_address", relay.error().message);
-  }
+  reader.read_address("relay_address", settings.relay_address);
 }
 
 void read_log(TableReader& reader, LogSettings& settings) {
@@ -120,12 +117,31 @@ void read_data_node(TableReader& reader, NodeConfiguration& node) {
   reader.read_host("client_host", node.client_host);
   reader.read_integer("client_port", node.client_port, 1);
   reader.read_integer("client_port_count", node.client_port_count, 1);
+  reader.read_address("load_balancer_address", node.load_balancer_address);
   reader.read_integer("workers", node.worker_count, 1, kMaxWorkerCount);
   reader.read_byte_count("max_memory", node.max_memory_bytes, kMiB);
   if (std::uint32_t{node.client_port} + node.client_port_count > kPortLimit) {
     reader.reject("client_port", fmt::format("{} plus client_port_count {} exceeds {}",
                                              node.client_port, node.client_port_count, kPortLimit));
   }
+}
+
+// Returns the endpoints whose ports the table does not set.
+std::vector<EndpointKind> read_endpoint_ports(TableReader& reader, EndpointPorts& ports) {
+  std::uint32_t cluster_port = kPortLimit;
+  std::uint32_t standalone_port = kPortLimit;
+  reader.read_integer("cluster_endpoint_port", cluster_port, 0, kPortLimit - 1);
+  reader.read_integer("standalone_endpoint_port", standalone_port, 0, kPortLimit - 1);
+  std::vector<EndpointKind> unset_kinds;
+  for (const EndpointKind kind : kEndpointKinds) {
+    const std::uint32_t port = kind == EndpointKind::kCluster ? cluster_port : standalone_port;
+    if (port == kPortLimit) {
+      unset_kinds.push_back(kind);
+    } else {
+      ports.get_port(kind) = port;
+    }
+  }
+  return unset_kinds;
 }
 
 NodeConfiguration read_node(TableReader& reader) {
@@ -220,7 +236,8 @@ void check_sites(TableReader& reader, const std::vector<NodeConfiguration>& node
   }
 }
 
-void read_root(TableReader& reader, Configuration& configuration) {
+void read_root(TableReader& reader, Configuration& configuration,
+               std::vector<UnsetEndpoint>& unset_endpoints) {
   const auto read_section = [&reader](std::string_view key, auto read, auto& settings) {
     reader.read_table(key, fmt::format("[{}]", key),
                       [&](TableReader& table) { read(table, settings); });
@@ -235,6 +252,10 @@ void read_root(TableReader& reader, Configuration& configuration) {
   reader.require_keys({"nodes"});
   reader.read_table_array("nodes", [&](TableReader& table) {
     NodeConfiguration node = read_node(table);
+    if (node.role == NodeRole::kData) {
+      for (const EndpointKind kind : read_endpoint_ports(table, node.endpoint_ports))
+        unset_endpoints.push_back({configuration.nodes.size(), kind});
+    }
     // The delay relay simulates sites, and in them one machine per node.
     if (node.machine.empty() && !configuration.cluster.relay_address.empty())
       node.machine = node.name;
@@ -264,8 +285,10 @@ Result<Configuration> parse_configuration(std::string_view text,
   }
   Configuration configuration{.path = path};
   TableReader reader(root, "the file", path);
-  read_root(reader, configuration);
+  std::vector<UnsetEndpoint> unset_endpoints;
+  read_root(reader, configuration, unset_endpoints);
   KEELKV_RETURN_IF_ERROR(reader.finish());
+  assign_default_endpoint_ports(configuration, unset_endpoints);
   return configuration;
 }
 

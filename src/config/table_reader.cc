@@ -7,6 +7,7 @@
 #include <cctype>
 
 #include "config/quantity.h"
+#include "io/endpoint.h"
 
 namespace keelkv::config {
 namespace {
@@ -56,6 +57,12 @@ void TableReader::read_host(std::string_view key, std::string& field) {
                   fmt::format("{:?} must be a host name or an IP address without a port", *text));
   }
   field = boost::to_lower_copy(*text);
+}
+
+void TableReader::read_address(std::string_view key, std::string& field) {
+  read_string(key, field);
+  if (const auto endpoint = io::parse_endpoint(field); !endpoint && !field.empty())
+    reject(key, endpoint.error().message);
 }
 
 void TableReader::read_path(std::string_view key, std::filesystem::path& field) {

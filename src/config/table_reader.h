@@ -32,6 +32,8 @@ class TableReader {
   // Accepts 1 to 64 letters, digits, '.', '_' and '-', beginning with a letter or a digit.
   void read_identifier(std::string_view key, std::string& field);
   void read_host(std::string_view key, std::string& field);
+  // Accepts "HOST:PORT" and an empty string.
+  void read_address(std::string_view key, std::string& field);
   void read_path(std::string_view key, std::filesystem::path& field);
   void read_boolean(std::string_view key, bool& field);
   void read_number(std::string_view key, double& field, double minimum, double maximum);

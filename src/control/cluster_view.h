@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/cluster_version.h"
+#include "base/endpoint_kind.h"
 #include "control/copy_status.h"
 #include "io/tls.h"
 #include "log/client/path_monitor.h"
@@ -53,6 +54,7 @@ struct NodeView {
   bool has_paused = false;       // It has recently stopped for longer than its lease.
   bool responds_slowly = false;  // Its SlowNodeMonitor has decided this.
   bool is_drained = false;       // Its own cluster map says so, which may be outdated.
+  std::optional<EndpointPorts> endpoint_ports;  // It is empty until the node has reported.
   // The SlowCopyMonitor derives these two from all nodes' delays.
   std::set<ShardId> slow_copies;    // These are or recently were slower than another copy.
   std::set<ShardId> faster_copies;  // A handover to one of these would lower its shard's latency.

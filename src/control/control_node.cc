@@ -190,6 +190,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
   NodeView& self = view_.nodes[self_.name];
   self.set_reachable(true, MonotonicClock::now());
   self.version = get_release();
+  self.endpoint_ports = node.endpoint_ports;
   self.capacity_bytes = config::resolve_max_memory_bytes(node);
   log_client_.get_client().set_log_nodes(list_known_log_nodes(get_map(), configuration_));
   tick_timer_.start_periodic(StatusExchange::kTickInterval);

@@ -135,7 +135,8 @@ NodeStatus LocalStatus::make_empty_status() const {
           .path_delays = node_.path_delays,
           .has_paused = node_.has_paused,
           .responds_slowly = node_.responds_slowly,
-          .is_drained = node_.is_drained};
+          .is_drained = node_.is_drained,
+          .endpoint_ports = node_.endpoint_ports.value_or(EndpointPorts())};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
@@ -150,6 +151,7 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   is_urgent |=
       std::exchange(node.responds_slowly, status.responds_slowly) != status.responds_slowly;
   is_urgent |= std::exchange(node.is_drained, status.is_drained) != status.is_drained;
+  is_urgent |= std::exchange(node.endpoint_ports, status.endpoint_ports) != status.endpoint_ports;
   node.path_delays = std::move(status.path_delays);
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;

@@ -229,6 +229,7 @@ struct NodeStatus {
   bool has_paused = false;
   bool responds_slowly = false;
   bool is_drained = false;
+  EndpointPorts endpoint_ports;
 };
 
 struct Reply {

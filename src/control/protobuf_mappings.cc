@@ -75,10 +75,11 @@ KEELKV_MAP_STRUCT(control::StatusSubscription, StatusSubscription, level);
 KEELKV_MAP_STRUCT(control::FailureReport, FailureReport, nodes);
 KEELKV_MAP_STRUCT(log::PathDelay, PathDelay, node, site, sustained, peak, typical, usual_peak);
 KEELKV_MAP_PAIR(std::string, std::set<ShardId>, LaggingLogs, node, shard_ids);
+KEELKV_MAP_STRUCT(EndpointPorts, EndpointPorts, cluster, standalone);
 KEELKV_MAP_STRUCT(control::NodeStatus, NodeStatus, version, memory_capacity_bytes, resident_bytes,
                   is_shutting_down, changed_copies, removed_copies, certificate_expiry_time,
                   path_delays, is_complete, lagging_logs, supported_version, has_paused,
-                  responds_slowly, is_drained);
+                  responds_slowly, is_drained, endpoint_ports);
 KEELKV_MAP_STRUCT(control::Reply, Reply, request_id, error, result);
 KEELKV_MAP_STRUCT(control::AdminRequest, AdminRequest, subcommand, arguments);
 KEELKV_MAP_STRUCT(control::AdminReply, AdminReply, error, json);

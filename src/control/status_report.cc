@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/archive_holds.h"
+#include "control/endpoint_directory.h"
 #include "control/planning/draining.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
@@ -172,6 +173,7 @@ std::string make_status_report(const ClusterState& state) {
                  {"shards", Json::array()},
                  {"archive_holds", Json::array()},
                  {"problems", Json::array()}};
+  describe_endpoints(state.map, state.view, state.configuration.nodes, report["sites"]);
   for (const log::ArchiveHold& hold : list_archive_holds(state.view)) {
     report["archive_holds"].push_back({{"id", fmt::format("{:016x}", hold.archive_id)},
                                        {"location", hold.location},

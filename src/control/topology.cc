@@ -2,7 +2,17 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace keelkv::control {
+
+std::string make_cluster_node_id(std::string_view identity) {
+  constexpr std::size_t kClusterNodeIdLength = 40;
+  std::string id = fmt::format("{:016x}{:016x}{:016x}", compute_checksum(identity, 0),
+                               compute_checksum(identity, 1), compute_checksum(identity, 2));
+  id.resize(kClusterNodeIdLength);
+  return id;
+}
 
 const CopyAddress* ShardRoute::find_copy(std::string_view node_name) const {
   const auto copy = std::ranges::find(copies, node_name, &CopyAddress::node_name);

@@ -35,6 +35,9 @@ struct CopyAddress {
   bool operator==(const CopyAddress&) const = default;
 };
 
+// Returns the 40 hexadecimal digits by which Redis Cluster clients know the node `identity`.
+std::string make_cluster_node_id(std::string_view identity);
+
 struct ShardRoute {
   ShardId id = 0;
   Epoch epoch = 0;  // This is the highest epoch announced by a primary.
@@ -84,6 +87,16 @@ struct CopyAssignment {
   bool operator==(const CopyAssignment&) const = default;
 };
 
+struct NodeEndpoints {
+  std::string node_name;
+  std::string site;
+  std::string host;
+  EndpointPorts ports;
+  bool is_available = false;  // The node is reachable, and its endpoints are not retiring.
+
+  bool operator==(const NodeEndpoints&) const = default;
+};
+
 struct Topology {
   static constexpr std::uint16_t kNoShard = 0xFFFF;
 
@@ -112,6 +125,9 @@ struct Topology {
   std::vector<log::NodeAddress> data_nodes;  // Gateways connect to their peer ports.
   // This is port index 0 of this node, which listens even if it has no copy.
   CopyAddress idle_address;
+  // This node stops, is drained or leaves, so its endpoints should lose their clients.
+  bool are_endpoints_retiring = false;
+  std::vector<NodeEndpoints> endpoints;  // Each data node that has ever reported is listed.
   SharedTable users;
   SharedTable settings;
 

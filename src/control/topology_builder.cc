@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "control/election_order.h"
+#include "control/endpoint_directory.h"
 #include "control/planning/draining.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
@@ -13,16 +13,11 @@
 namespace keelkv::control {
 namespace {
 
-constexpr std::size_t kClusterNodeIdLength = 40;
-
 CopyAddress make_copy_address(const std::string& cluster_name, const NodeRecord& node,
                               std::uint16_t port_index) {
   const auto port = static_cast<std::uint16_t>(node.client_port + port_index);
-  const std::string identity = fmt::format("{}/{}/{}", cluster_name, node.name, port);
-  std::string id = fmt::format("{:016x}{:016x}{:016x}", compute_checksum(identity, 0),
-                               compute_checksum(identity, 1), compute_checksum(identity, 2));
-  id.resize(kClusterNodeIdLength);
-  return {node.name, node.site, node.client_host, port, std::move(id)};
+  return {node.name, node.site, node.client_host, port,
+          make_cluster_node_id(fmt::format("{}/{}/{}", cluster_name, node.name, port))};
 }
 
 void select_primary(ShardRoute& route, const ShardRecord& shard, const ClusterView& view,
@@ -140,6 +135,8 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   topology.cluster_id = map.cluster.id;
   topology.cluster_version = std::max(map.get_version(), previous.cluster_version);
   topology.settings = map.settings;
+  topology.are_endpoints_retiring = are_endpoints_retiring(map, view, self.name);
+  topology.endpoints = list_endpoints(map, view);
   for (const auto& [name, node] : map.nodes) {
     if (node.role != config::NodeRole::kData) continue;
     topology.data_nodes.push_back({node.name, node.site, node.host, node.peer_port});

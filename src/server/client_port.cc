@@ -16,7 +16,13 @@ constexpr Duration kPeriodicWorkInterval = 1s;
 constexpr std::size_t kMemoryBytesPerScriptByte = 64;
 constexpr std::size_t kMinScriptSourceBytes = kMiB;
 
-ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thread) {
+EndpointKind find_endpoint_kind(std::uint16_t port_index) {
+  const auto* const kind = std::ranges::find(kEndpointKinds, port_index, get_endpoint_port_index);
+  return kind == kEndpointKinds.end() ? EndpointKind::kNone : *kind;
+}
+
+ExecutorContext make_executor_context(Worker& worker, std::uint16_t port_index,
+                                      OffloadThread& offload_thread) {
   NodeContext& node = worker.get_node();
   return {.commands = node.commands,
           .state = worker.get_state(),
@@ -33,7 +39,8 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .detects_suspensions = node.configuration.log.read_mode != ReadMode::kLease,
           .offload_thread = &offload_thread,
           .memory_budget = &node.memory_budget,
-          .fan_outs = &node.fan_outs};
+          .fan_outs = &node.fan_outs,
+          .endpoint_kind = find_endpoint_kind(port_index)};
 }
 
 bool has_revoked_monitor(const ClientConnection& connection) {
@@ -43,6 +50,8 @@ bool has_revoked_monitor(const ClientConnection& connection) {
 }
 
 control::CopyAddress make_copy_address(const NodeContext& node, std::uint16_t port_index) {
+  if (const EndpointKind kind = find_endpoint_kind(port_index); kind != EndpointKind::kNone)
+    return {.host = node.self.client_host, .port = node.self.endpoint_ports.get_port(kind)};
   return {.host = node.self.client_host,
           .port = static_cast<std::uint16_t>(node.self.client_port + port_index)};
 }
@@ -54,13 +63,16 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index)
 
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
                        std::unique_ptr<OffloadThread> offload_thread)
-    : PortExecutor(make_executor_context(worker, *offload_thread),
+    : PortExecutor(make_executor_context(worker, port_index, *offload_thread),
                    make_copy_address(worker.get_node(), port_index), MonotonicClock::now()),
       worker_(worker),
       index_(port_index),
       offload_thread_(std::move(offload_thread)),
       listeners_(worker.get_loop(), worker.get_node().self.bind_host,
-                 std::bind_front(&ClientPort::accept_connection, this)),
+                 [this](control::ViewId view, io::FileDescriptor socket) {
+                   is_endpoint() ? distribute_connection(std::move(socket))
+                                 : accept_connection(view, std::move(socket));
+                 }),
       deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
       deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
       period_start_(MonotonicClock::now()) {}
@@ -73,6 +85,7 @@ ClientPort::~ClientPort() {
 }
 
 Status ClientPort::open_listener() {
+  if (is_endpoint() && worker_.get_index() > 0) return {};
   return listeners_.set_port(control::kDirectView, get_self().port);
 }
 
@@ -175,7 +188,7 @@ void ClientPort::apply_state(const SharedState& previous) {
       get_topology().growing_shards != previous.topology->growing_shards) {
     unsubscribe_from_moved_channels();
   }
-  update_listeners();
+  is_endpoint() ? apply_endpoint_state(previous) : update_listeners();
   const std::size_t copy_count = std::max<std::size_t>(get_topology().local_copies.size(), 1);
   get_script_engine().set_max_source_bytes(
       std::max(kMinScriptSourceBytes,
@@ -362,6 +375,7 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
   const std::uint64_t client_count = ++node.client_count;
   if (client_count > max_clients + get_max_overflow_count(max_clients)) {
     --node.client_count;
+    release_endpoint_connection();
     ++get_statistics().rejected_connection_count;
     const std::string reply = fmt::format("-{}\r\n", kMaxClientsError);
     if (!node.client_tls) send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
@@ -370,6 +384,8 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
   if (client_count <= max_clients) ++get_statistics().accepted_connection_count;
   const std::uint64_t id = allocate_session_id();
   std::string address = io::format_endpoint(io::get_remote_endpoint(socket.get()));
+  const io::Endpoint local_address =
+      is_endpoint() ? io::get_local_endpoint(socket.get()) : io::Endpoint();
   auto connection = std::make_unique<ClientConnection>(*this, id, [&](io::StreamHandler& handler) {
     return std::make_unique<ClientSocket>(worker_.get_exchange(), id, std::move(socket), handler,
                                           io::StreamOptions{.tls = node.client_tls});
@@ -377,6 +393,7 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
   connection->get_info().address = std::move(address);
   connection->set_view(view);
   if (view != control::kDirectView) connection->use_gateway();
+  if (is_endpoint()) prepare_endpoint_connection(*connection, local_address);
   if (client_count > max_clients) connection->require_operator(worker_.get_loop());
   count_client(view);
   // Until a confirmation, a password that is set later could not be told from one that was missed.
@@ -398,8 +415,10 @@ void ClientPort::count_client(control::ViewId view) {
 }
 
 void ClientPort::destroy_connection(std::uint64_t id) {
-  if (const ClientConnection* connection = find_connection(id))
+  if (const ClientConnection* connection = find_connection(id)) {
     view_usage_.remove_client(connection->get_view());
+    release_endpoint_connection();
+  }
   get_node().client_count -= connections_.erase(id);
 }
 

@@ -1,5 +1,7 @@
 // Describes what Redis Cluster clients see as one node: a listening port, its sessions, and at most
-// one shard copy. A port stays open after its copy is removed, and redirects its clients.
+// one shard copy. A port stays open after its copy is removed, and redirects its clients. Each
+// worker also has a port without a copy for each kind of endpoint; client_port_endpoint.cc has
+// their part.
 #pragma once
 
 #include <map>
@@ -16,6 +18,15 @@
 #include "server/worker.h"
 
 namespace keelkv::server {
+
+// The indexes of the endpoints in Worker::get_ports() follow those of all copies.
+constexpr std::uint16_t get_endpoint_port_index(EndpointKind kind) {
+  return UINT16_MAX - kEndpointKinds.size() + std::to_underlying(kind);
+}
+
+inline ClientPort& get_endpoint_port(const Worker& worker, EndpointKind kind) {
+  return *worker.get_ports().at(get_endpoint_port_index(kind));
+}
 
 class ClientPort final : public PortExecutor {
  public:
@@ -60,6 +71,11 @@ class ClientPort final : public PortExecutor {
   // --- Connections ---
 
   const ConnectionMap& get_connections() const { return connections_; }
+
+  // --- Endpoints ---
+
+  // Returns why a load balancer should not send clients here, or an empty string.
+  std::string describe_endpoint_problem() const;
 
   // --- Pub/Sub ---
 
@@ -117,6 +133,11 @@ class ClientPort final : public PortExecutor {
   void update_listeners();
   void count_client(control::ViewId view);
   void accept_connection(control::ViewId view, io::FileDescriptor socket);
+  // Passes a connection from the endpoint's only listener to one of the workers.
+  void distribute_connection(io::FileDescriptor socket);
+  void prepare_endpoint_connection(ClientConnection& connection, const io::Endpoint& local_address);
+  void apply_endpoint_state(const SharedState& previous);
+  void release_endpoint_connection() const;
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
   void close_idle_connections(MonotonicTime now);

@@ -96,6 +96,16 @@ io::EventLoopOptions make_loop_options(const config::Configuration& configuratio
           .should_poll_urgent_streams = true};
 }
 
+// A port that another program holds must not stop a node whose file was written without endpoints.
+void open_endpoints(Worker& worker) {
+  for (const EndpointKind kind : kEndpointKinds) {
+    if (const Status status = worker.open_port(get_endpoint_port_index(kind)); !status) {
+      log_error("{0} endpoint: {1}; or set {0}_endpoint_port", get_endpoint_name(kind),
+                status.error().message);
+    }
+  }
+}
+
 // Owns the threads of the node, and connects the control thread with the workers.
 class DataNode final : public control::DataNodeHost {
  public:
@@ -131,6 +141,7 @@ class DataNode final : public control::DataNodeHost {
   Status start() {
     std::promise<Status> port_status;
     node_.workers[0]->post([&] { port_status.set_value(node_.workers[0]->open_port(0)); });
+    run_on_workers(node_, open_endpoints);
     KEELKV_ASSIGN_OR_RETURN(control_plane_, control::ControlPlane::start(
                                                 node_.configuration, node_.self, node_.peer_context,
                                                 *node_.lease_table, *this));
@@ -348,6 +359,11 @@ Status run_data_node(const config::Configuration& configuration,
   });
   log_info("data node {} runs {} workers, and its client ports start at {}:{}", self.name,
            node.self.worker_count, node.self.bind_host, node.self.client_port);
+  for (const EndpointKind kind : kEndpointKinds) {
+    if (const std::uint16_t port = self.endpoint_ports.get_port(kind); port != 0)
+      log_info("its {} endpoint is {}", get_endpoint_name(kind),
+               io::format_endpoint({self.bind_host, port}));
+  }
   loop.run();
   log_info("data node {} is shutting down", self.name);
   data_node.shut_down();

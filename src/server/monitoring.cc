@@ -279,6 +279,7 @@ std::string describe_readiness_problems(const Worker& worker) {
     problems = "this node responds much more slowly than other data nodes\n";
   }
   for (const auto& [index, port] : worker.get_ports()) {
+    if (port->is_endpoint()) continue;
     if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';
     if (port->find_copy() != nullptr && port->get_role() == shard::Role::kLoading) {
       problems += fmt::format("shard {} is loading\n", port->find_shard()->get_id());
@@ -290,12 +291,23 @@ std::string describe_readiness_problems(const Worker& worker) {
   return problems;
 }
 
-void serve_readiness(NodeContext& node, const HttpServer::Responder& respond) {
+// One shard's outage affects all endpoints alike, so it is no reason to avoid this node's.
+std::string describe_endpoint_problems(const Worker& worker) {
+  if (worker.get_index() > 0) return {};
+  for (const EndpointKind kind : kEndpointKinds) {
+    const std::string problem = get_endpoint_port(worker, kind).describe_endpoint_problem();
+    if (!problem.empty()) return problem + '\n';
+  }
+  return {};
+}
+
+void serve_readiness(NodeContext& node, std::string (*describe_problems)(const Worker&),
+                     const HttpServer::Responder& respond) {
   const auto problems = std::make_shared<std::vector<std::string>>(node.workers.size());
   run_on_workers(
       node,
-      [problems](Worker& worker) {
-        (*problems)[worker.get_index()] = describe_readiness_problems(worker);
+      [problems, describe_problems](Worker& worker) {
+        (*problems)[worker.get_index()] = describe_problems(worker);
       },
       [problems, respond] {
         std::string text = fmt::to_string(fmt::join(*problems, ""));
@@ -312,7 +324,9 @@ Result<std::unique_ptr<HttpServer>> open_monitoring_server(io::EventLoop& loop, 
       loop, {node.self.bind_host, node.self.metrics_port},
       {{"/metrics", std::bind_front(serve_metrics, std::ref(loop), std::ref(node))},
        {"/health", std::bind_front(serve_health, std::cref(node))},
-       {"/ready", std::bind_front(serve_readiness, std::ref(node))}});
+       {"/ready", std::bind_front(serve_readiness, std::ref(node), describe_readiness_problems)},
+       {"/ready/endpoints",
+        std::bind_front(serve_readiness, std::ref(node), describe_endpoint_problems)}});
 }
 
 }  // namespace keelkv::server

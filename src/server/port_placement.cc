@@ -55,4 +55,21 @@ std::optional<std::size_t> PortPlacement::find_worker_index(ShardId shard_id) co
   return worker_index_by_port_.at(entry->second);
 }
 
+std::size_t PortPlacement::assign_connection() {
+  const std::lock_guard lock(mutex_);
+  std::size_t best_index = next_worker_index_;
+  for (std::size_t distance = 1; distance < worker_count_; ++distance) {
+    const std::size_t index = (next_worker_index_ + distance) % worker_count_;
+    if (connection_counts_[index] < connection_counts_[best_index]) best_index = index;
+  }
+  ++connection_counts_[best_index];
+  next_worker_index_ = (best_index + 1) % worker_count_;
+  return best_index;
+}
+
+void PortPlacement::release_connection(std::size_t worker_index) {
+  const std::lock_guard lock(mutex_);
+  --connection_counts_[worker_index];
+}
+
 }  // namespace keelkv::server

@@ -9,14 +9,15 @@
 
 namespace keelkv::server {
 
-// Records which worker owns each client port, and selects the worker of a new one. Port index 0
-// starts on worker 0. Thread-safe.
+// Records which worker owns each client port, and selects the worker of a new one and of each
+// connection to an endpoint. Port index 0 starts on worker 0. Thread-safe.
 class PortPlacement {
  public:
   using Copies = std::vector<control::CopyAssignment>;
   using PortIndexes = std::vector<std::uint16_t>;
 
-  explicit PortPlacement(std::size_t worker_count) : worker_count_(worker_count) {}
+  explicit PortPlacement(std::size_t worker_count)
+      : worker_count_(worker_count), connection_counts_(worker_count) {}
 
   // Returns the ports that each worker must open. A new port goes to the worker with the least
   // expected load.
@@ -24,11 +25,18 @@ class PortPlacement {
 
   std::optional<std::size_t> find_worker_index(ShardId shard_id) const;
 
+  // Returns the index of a worker with the fewest endpoint connections, and counts one more there.
+  // Workers with the same count take turns.
+  std::size_t assign_connection();
+  void release_connection(std::size_t worker_index);
+
  private:
   const std::size_t worker_count_;
   mutable std::mutex mutex_;
   std::map<std::uint16_t, std::size_t> worker_index_by_port_ = {{0, 0}};
   std::map<ShardId, std::uint16_t> port_index_by_shard_;
+  std::vector<std::size_t> connection_counts_;
+  std::size_t next_worker_index_ = 0;
 };
 
 }  // namespace keelkv::server

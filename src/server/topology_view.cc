@@ -71,7 +71,28 @@ void write_shard_node(resp::ReplyWriter& reply, const CopyAddress& node, bool is
   reply.write_integer(offset);
 }
 
+// All endpoints behind one address appear as the same node.
+CopyAddress make_endpoint_node(const io::Endpoint& address, std::string_view site) {
+  return {.site = std::string(site),
+          .host = address.host,
+          .port = address.port,
+          .cluster_node_id = control::make_cluster_node_id(io::format_endpoint(address)),
+          .is_reachable = true,
+          .is_serving = true};
+}
+
 }  // namespace
+
+TopologyView TopologyView::make_endpoint_view(const io::Endpoint& self, const io::Endpoint& primary,
+                                              std::string_view site) {
+  auto shard =
+      std::make_shared<const ShardRoute>(ShardRoute{.epoch = 1,
+                                                    .slots = {{0, kSlotCount - 1}},
+                                                    .copies = {make_endpoint_node(primary, site)},
+                                                    .has_live_primary = true});
+  return {
+      .shards = {shard.get(), 1}, .self = make_endpoint_node(self, site), .endpoint_shard = shard};
+}
 
 const ShardRoute* TopologyView::find_own_shard() const {
   for (const ShardRoute& shard : shards) {

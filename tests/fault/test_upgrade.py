@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import KEELKV, BenchProcess, backup, run_keelkv, wait_until
+from harness import ENDPOINT_KINDS, KEELKV, BenchProcess, backup, run_keelkv, wait_until
 from harness.paths import RELEASED_KEELKV
 from history.checked_load import GAME_DURATION_S, GAME_OPTIONS
 from history.linearizability import check_history
@@ -187,3 +187,21 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     backup.write_keys(cluster, "after")
     backup.run_backup_once(cluster, archive)
     assert backup.count_archived_keys(archive) == backup.count_keys(cluster) == 40
+
+
+def test_endpoints_open_when_the_upgrade_is_finalized(previous_cluster):
+    cluster = previous_cluster
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    cluster.wait_until_healthy()
+
+    def send_ping(kind):
+        with cluster.connect_to_endpoint(kind) as client:
+            return client.execute_pipeline([["PING"]])[0]
+
+    for kind in ENDPOINT_KINDS:
+        assert "run `keelkv cluster finalize-upgrade`" in send_ping(kind).message
+    cluster.run_cluster("finalize-upgrade", "--without-backup")
+    for kind in ENDPOINT_KINDS:
+        wait_until(lambda: send_ping(kind) == "PONG", "the endpoint serves")

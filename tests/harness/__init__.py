@@ -5,7 +5,7 @@ The package uses only the standard library, so it also runs on machines without 
 
 from harness.bench import BenchProcess, run_bench
 from harness.cluster_client import ClusterClient, compute_slot, find_key_in_slots
-from harness.local_cluster import SITES, LocalCluster
+from harness.local_cluster import ENDPOINT_KINDS, SITES, LocalCluster
 from harness.paths import (
     BUILD_DIRECTORY,
     KEELKV,
@@ -24,6 +24,7 @@ __all__ = [
     "KEELKV",
     "KEELKV_INSTRUMENTED",
     "REPOSITORY_ROOT",
+    "ENDPOINT_KINDS",
     "SITES",
     "BenchProcess",
     "ClusterClient",

@@ -36,6 +36,23 @@ def make_bench_site_options(
     }
 
 
+def make_bench_endpoint_options(
+    cluster: LocalCluster, kind: str = "cluster", sites: Sequence[str] = SITES
+) -> dict[str, object]:
+    """Returns the options of `keelkv bench` that divide its clients among the endpoints of
+    `sites`.
+    """
+    entries = {
+        site["name"]: [f"{site['name']}={address}" for address in site[f"{kind}_endpoints"]]
+        for site in cluster.get_status()["sites"]
+    }
+    return {
+        "relay": get_relay_address(cluster),
+        "server_site": [entry for site in SITES for entry in entries[site]],
+        "client_site": [entry for site in sites for entry in entries[site]],
+    }
+
+
 def find_gateway(cluster: LocalCluster, site: str, slot: int = 0) -> str:
     """Returns the address at which the clients of `site` reach `slot`."""
     with Connection(get_site_addresses(cluster, site)[0]) as connection:

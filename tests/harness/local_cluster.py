@@ -17,6 +17,7 @@ from harness.processes import is_process_running, run_keelkv
 from harness.resp import Connection, split_address
 from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
+ENDPOINT_KINDS = ("cluster", "standalone")
 SITES = ("a", "b", "c")
 # docs/operators/operations.md allows a data node this long to drain its clients.
 STOP_TIMEOUT_S = 90
@@ -247,6 +248,26 @@ class LocalCluster(ManagedCluster):
 
     def connect_to_primary(self, shard_id: int = 0, timeout_s: float = 30) -> Connection:
         return Connection(self.wait_for_primary(shard_id)["address"], timeout_s)
+
+    def get_endpoints(self, kind: str = "cluster", site: str | None = None) -> list[str]:
+        """Returns the endpoints of one of ENDPOINT_KINDS, in the order of the nodes' names."""
+        return [
+            address
+            for entry in self.get_status()["sites"]
+            if site in (None, entry["name"])
+            for address in entry[f"{kind}_endpoints"]
+        ]
+
+    def get_node_endpoint(self, node_name: str, kind: str = "cluster") -> str:
+        status = self.get_status()
+        names = sorted(node["name"] for node in status["nodes"] if node["role"] == "data")
+        addresses = [address for site in status["sites"] for address in site[f"{kind}_endpoints"]]
+        return str(dict(zip(names, addresses, strict=True))[node_name])
+
+    def connect_to_endpoint(
+        self, kind: str = "cluster", site: str = "a", timeout_s: float = 30
+    ) -> Connection:
+        return Connection(self.get_endpoints(kind, site)[0], timeout_s)
 
     def connect_to_replica(self, shard_id: int = 0, index: int = 0) -> Connection:
         """Returns a READONLY connection."""

@@ -134,11 +134,16 @@ std::string format_table(const std::vector<TableRow>& rows) {
 }
 
 std::string format_site_table(const Json& status) {
-  std::vector<TableRow> rows = {{"CLIENTS IN SITE", "CONNECT TO"}};
+  std::vector<TableRow> rows = {
+      {"CLIENTS IN SITE", "SITE ADDRESS", "CLUSTER ENDPOINTS", "STANDALONE ENDPOINTS"}};
   for (const Json& site : status.value("sites", Json::array())) {
-    if (!site.at("client_address").is_null()) {
-      rows.push_back({format_value(site.at("name")), format_value(site.at("client_address"))});
+    TableRow row = {format_value(site.at("name")), format_value(site.at("client_address"))};
+    // A node of release 0.4 reports no endpoints.
+    for (const char* key : {"cluster_endpoints", "standalone_endpoints"}) {
+      const auto addresses = site.value(key, std::vector<std::string>());
+      row.push_back(addresses.empty() ? "-" : fmt::to_string(fmt::join(addresses, ",")));
     }
+    rows.push_back(std::move(row));
   }
   return rows.size() == 1 ? "" : format_table(rows) + "\n";
 }

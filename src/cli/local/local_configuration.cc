@@ -26,10 +26,16 @@ std::string format_toml(const toml::table& table) {
   return text.str();
 }
 
-// Returns whether a third of the client ports gives each copy of a site its site ports too.
+// Returns whether a third of the client ports gives each copy of a site its site ports too, and
+// whether the endpoints of all sites fit between the other ports.
 bool fits_one_address(const LocalLayout& layout) {
+  constexpr unsigned kLogNodePortCount = config::kLogNodePortCount + 1;
+  constexpr unsigned kDataNodePortCount = 2 + kEndpointKinds.size();
   const unsigned node_count = layout.data_nodes_per_site;
-  return layout.shard_count <= node_count * control::get_port_block_size(
+  const unsigned site_port_count =
+      (layout.log_nodes_per_site * kLogNodePortCount) + (node_count * kDataNodePortCount);
+  return config::kSiteCount * site_port_count <= kRelayPortOffset - kPeerPortOffset &&
+         layout.shard_count <= node_count * control::get_port_block_size(
                                                 kClientPortCount / config::kSiteCount / node_count);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "cli/cluster/status_table.h"
+#include "control/endpoint_directory.h"
 #include "control/site_views.h"
 
 namespace keelkv::cli {
@@ -31,10 +32,14 @@ Json describe_process(const ProcessStatus& process) {
 // Returns the addresses that the sites have once their nodes answer.
 Json describe_configured_sites(const std::vector<ProcessStatus>& processes) {
   control::ClusterMap map;
+  std::vector<config::NodeConfiguration> nodes;
   for (const ProcessStatus& process : processes) {
     map.apply_change(control::make_node_record(process.node));
+    nodes.push_back(process.node);
   }
-  return control::describe_sites(map);
+  Json sites = control::describe_sites(map);
+  control::describe_endpoints(map, {}, nodes, sites);
+  return sites;
 }
 
 Json make_unknown_shard(ShardId id) {

@@ -8,8 +8,20 @@ namespace {
 
 using namespace commands;
 
+void require_cluster_mode(const Session& session) {
+  if (session.get_port().get_endpoint_kind() == EndpointKind::kStandalone)
+    throw_error("ERR This instance has cluster support disabled");
+}
+
 TopologyView make_view(const Session& session) {
+  require_cluster_mode(session);
   const ClientPort& port = session.get_port();
+  if (port.is_endpoint()) {
+    const io::Endpoint self =
+        io::parse_endpoint(session.get_info().endpoint_address)
+            .value_or(io::Endpoint{port.get_self().host, port.get_self().port});
+    return TopologyView::make_endpoint_view(self, self, port.get_node().self.site);
+  }
   const shard::Shard* const shard = port.find_shard();
   const control::SiteView* const site_view = port.get_topology().find_site_view(session.get_view());
   return {site_view == nullptr ? port.get_topology().shards : site_view->shards,
@@ -18,7 +30,9 @@ TopologyView make_view(const Session& session) {
 
 // An error makes a client ask another node, whereas it would accept an empty map.
 TopologyView make_initialized_view(const Session& session) {
-  if (!session.get_port().get_topology().is_initialized) throw_error("{}", kUninitializedError);
+  const ClientPort& port = session.get_port();
+  if (!port.get_topology().is_initialized && !port.is_endpoint())
+    throw_error("{}", kUninitializedError);
   return make_view(session);
 }
 
@@ -65,7 +79,7 @@ void execute_info(Session& session, Arguments /*arguments*/, ReplyWriter& reply)
 }
 
 void execute_myid(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  reply.write_bulk_string(session.get_port().get_self().cluster_node_id);
+  reply.write_bulk_string(make_view(session).self.cluster_node_id);
 }
 
 void execute_myshardid(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
@@ -75,7 +89,8 @@ void execute_myshardid(Session& session, Arguments /*arguments*/, ReplyWriter& r
                                            : fmt::format("{:040x}", shard->id));
 }
 
-void execute_keyslot(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+void execute_keyslot(Session& session, Arguments arguments, ReplyWriter& reply) {
+  require_cluster_mode(session);
   reply.write_integer(get_key_slot(arguments[2]));
 }
 

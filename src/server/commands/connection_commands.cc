@@ -44,7 +44,8 @@ void write_hello_reply(const Session& session, ReplyWriter& reply) {
   write_field(reply, "version", kRedisVersion);
   write_field(reply, "proto", std::to_underlying(reply.get_protocol()));
   write_field(reply, "id", session.get_id());
-  write_field(reply, "mode", "cluster");
+  write_field(reply, "mode",
+              port.get_endpoint_kind() == EndpointKind::kStandalone ? "standalone" : "cluster");
   write_field(reply, "role", is_shown_as_replica(session) ? "replica" : "master");
   reply.write_bulk_string("modules");
   reply.write_array_header(0);

@@ -72,6 +72,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   void close_after_input();
   // Executes nothing further, sends the pending replies, then closes.
   void close_after_replies();
+  // Works like close_after_replies(), with `error` as the last reply.
+  void close_with_error(std::string_view error);
   // Discards the pending replies. The connection is destroyed after the running callback.
   void abort();
   // Works like abort(), unless a blocking command is on the primary. Only its reply can tell
@@ -212,7 +214,6 @@ class ClientConnection final : public Session, public Subscriber, private io::St
             get_input().get_size() < kMaxStalledInputBytes);
   }
   void end_subscriptions();
-  void close_with_error(std::string_view error);
   // Delays the last turn, because the requests of one pipeline can arrive in separate packets.
   void handle_final_input(std::string_view input);
   // Precondition: the connection is about to close.

@@ -19,6 +19,8 @@ struct ClientInfo {
   std::string library_version = {};
   MonotonicTime created_at;
   bool has_redirect_capability = false;
+  // On a cluster endpoint, this is the "HOST:PORT" that the client has connected to.
+  std::string endpoint_address = {};
 };
 
 enum class CommandLogType : std::uint8_t { kSlow, kLargeRequest, kLargeReply };

@@ -94,6 +94,60 @@ TEST(Configuration, AppliesDefaultsAndResolvesPaths) {
   EXPECT_EQ(configuration->log.min_lease_duration, 120ms);
 }
 
+std::string make_data_node(std::string_view name, std::string_view host, int peer_port,
+                           std::string_view settings) {
+  return fmt::format(
+      "[[nodes]]\nname = {:?}\nrole = \"data\"\nsite = \"a\"\nhost = {:?}\npeer_port = {}\n{}\n",
+      name, host, peer_port, settings);
+}
+
+// Returns the cluster and the standalone port of each data node.
+std::vector<int> list_endpoint_ports(const std::string& text) {
+  const Configuration configuration = parse_text(text).value();
+  std::vector<int> ports;
+  for (const NodeConfiguration& node : configuration.nodes) {
+    if (node.role == NodeRole::kLog) continue;
+    for (const EndpointKind kind : kEndpointKinds)
+      ports.push_back(node.endpoint_ports.get_port(kind));
+  }
+  return ports;
+}
+
+TEST(Configuration, DefaultEndpointPortsAvoidEveryPortOfTheFile) {
+  using testing::ElementsAre;
+  const std::string nodes(kNodes);
+  EXPECT_THAT(list_endpoint_ports(nodes), ElementsAre(6999, 6998));
+  EXPECT_THAT(
+      list_endpoint_ports(nodes + make_data_node("b", "127.0.0.2", 9000, "client_port = 7000")),
+      ElementsAre(6999, 6998, 6999, 6998));
+  EXPECT_THAT(
+      list_endpoint_ports(nodes + make_data_node("b", "127.0.0.1", 9100, "client_port = 7512")),
+      ElementsAre(6999, 6998, 6997, 6996));
+  // Another host name may belong to the same machine.
+  EXPECT_THAT(list_endpoint_ports(
+                  nodes + make_data_node("b", "localhost", 6999,
+                                         "client_port = 8000\ncluster_endpoint_port = 6997")),
+              ElementsAre(6998, 6996, 6997, 7999));
+  EXPECT_THAT(list_endpoint_ports(replace_in_nodes("7000", "1025")), ElementsAre(1024, 65535));
+  EXPECT_THAT(
+      list_endpoint_ports(prepend_settings("[cluster]\nrelay_address = \"127.0.0.1:9008\"")),
+      ElementsAre(9007, 8999));
+}
+
+TEST(Configuration, ChecksEndpointSettings) {
+  const auto add_setting = [](const std::string& setting) {
+    return replace_in_nodes("client_port", setting + "\nclient_port");
+  };
+  EXPECT_THAT(list_endpoint_ports(add_setting("cluster_endpoint_port = 0")),
+              testing::ElementsAre(0, 6999));
+  EXPECT_THAT(get_error(add_setting("standalone_endpoint_port = 7100")),
+              HasSubstr("overlap standalone_endpoint_port 7100-7100"));
+  EXPECT_THAT(get_error(add_setting("cluster_endpoint_port = 9002")), HasSubstr("overlap"));
+  EXPECT_THAT(get_error(add_setting("cluster_endpoint_port = 65536")), HasSubstr("0 to 65535"));
+  EXPECT_THAT(get_error(add_setting("load_balancer_address = \"cache\"")),
+              HasSubstr(":8: load_balancer_address"));
+}
+
 TEST(Configuration, AcceptsByteOrderMarkCrlfAndAnyLetterCase) {
   const std::string text = boost::replace_all_copy(
       prepend_settings("\xEF\xBB\xBF[log]\nread_mode = \"Quorum\"\nlease_duration = \"1 S\"\n"),

@@ -27,6 +27,16 @@ TEST(RequestBufferTest, RewindRepeatsUnconsumedRequestsBeforeIncompleteOne) {
   EXPECT_THAT(arguments, ElementsAre("b", "ccc", "d"));
 }
 
+TEST(PortPlacementTest, ConnectionGoesToTheWorkerWithTheFewest) {
+  PortPlacement placement(3);
+  for (const std::size_t expected_index : {0, 1, 2, 0, 1, 2})
+    EXPECT_EQ(placement.assign_connection(), expected_index);
+  placement.release_connection(1);
+  placement.release_connection(1);
+  for (const std::size_t expected_index : {1, 1, 2})
+    EXPECT_EQ(placement.assign_connection(), expected_index);
+}
+
 TEST(PortPlacementTest, ManyShardsHaveTheSameWorkerOnEveryNodeAndEvenlySpreadPrimaries) {
   constexpr ShardId kShardCount = 64;
   for (const std::size_t worker_count : {3, 4, 6, 8}) {
