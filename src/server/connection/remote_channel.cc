@@ -2,6 +2,7 @@
 
 #include "server/connection/client_connection.h"
 #include "server/connection/split_block.h"
+#include "server/forwarding/protocol.h"
 
 namespace keelkv::server {
 
@@ -10,7 +11,6 @@ using commands::CommandSpec;
 namespace {
 
 // ForwardedClient::take_framing() consumes these without a reply.
-constexpr std::string_view kMultiRequest = "*1\r\n$5\r\nMULTI\r\n";
 constexpr std::string_view kExecRequest = "*1\r\n$4\r\nEXEC\r\n";
 
 constexpr std::size_t kMaxRecordedWatchCount = 1024;

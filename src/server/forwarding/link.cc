@@ -5,9 +5,19 @@
 namespace keelkv::server {
 
 StreamNumber Link::open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver) {
+  const std::string payload = encode(std::pair(request.node_name, request.site));
+  return open_stream({.type = ItemType::kOpenStream, .value = shard_id, .payload = payload},
+                     receiver);
+}
+
+StreamNumber Link::open_endpoint_stream(ShardId shard_id, Receiver& receiver) {
+  return open_stream({.type = ItemType::kOpenEndpointStream, .value = shard_id}, receiver);
+}
+
+StreamNumber Link::open_stream(const Item& item, Receiver& receiver) {
   const StreamNumber number = std::exchange(next_number_, next_number_ + 2);
   attach_receiver(number, receiver);
-  send_item(number, {.type = ItemType::kOpenStream, .value = shard_id, .payload = encode(request)});
+  send_item(number, item);
   return number;
 }
 
@@ -17,25 +27,22 @@ void Link::close_stream(StreamNumber number) {
   send_item(number, {.type = ItemType::kCloseStream});
 }
 
-void Link::send_item(StreamNumber number, const Item& item) {
-  if (!std::exchange(has_urgent_item_, true)) schedule_flush();
-  append_item(number, item);
-}
-
 void Link::send_deferrable_item(StreamNumber number, const Item& item) {
   if (output_.empty()) schedule_deferred_flush();
   append_item(number, item);
 }
 
-void Link::append_item(StreamNumber number, const Item& item) {
+void Link::append_item(StreamNumber number, const Item& item, std::string_view prefix) {
   char header[6 * kMaxVarintBytes];
   char* end = store_varint(header, number);
   end = store_varint(end, std::to_underlying(item.type));
   end = store_varint(end, item.session_index);
   end = store_varint(end, item.sequence);
   end = store_varint(end, item.value);
-  end = store_varint(end, item.payload.size());
-  output_.append(header, static_cast<std::size_t>(end - header)).append(item.payload);
+  end = store_varint(end, prefix.size() + item.payload.size());
+  output_.append(header, static_cast<std::size_t>(end - header));
+  if (!prefix.empty()) output_.append(prefix);
+  output_.append(item.payload);
 }
 
 void Link::set_queued_bytes(std::size_t byte_count) {
@@ -64,10 +71,9 @@ Status Link::handle_frame(std::string_view frame) {
       last_receiver_ = {number, entry == receivers_.end() ? nullptr : entry->second};
     }
     // A stream that this end has closed may still have items in flight.
-    const bool is_valid = !reader.has_failed() &&
-                          (last_receiver_.second != nullptr
-                               ? last_receiver_.second->handle_item(item)
-                               : item.type != ItemType::kOpenStream || accept_stream(number, item));
+    const bool is_valid = !reader.has_failed() && (last_receiver_.second != nullptr
+                                                       ? last_receiver_.second->handle_item(item)
+                                                       : accept_stream(number, item));
     if (!is_valid) {
       return make_error(ErrorCode::kCorruption, "stream {} has an invalid item of type {}", number,
                         std::to_underlying(item.type));
@@ -76,11 +82,19 @@ Status Link::handle_frame(std::string_view frame) {
   return {};
 }
 
+// Ignores an item that opens no stream.
 bool Link::accept_stream(StreamNumber number, const Item& item) {
-  const Result<StreamRequest> request = decode<StreamRequest>(item.payload);
-  if (!acceptor_ || !request || number % 2 == next_number_ % 2) return false;
+  StreamRequest request{.is_from_endpoint = item.type == ItemType::kOpenEndpointStream};
+  if (item.type == ItemType::kOpenStream) {
+    const auto names = decode<std::pair<std::string, std::string>>(item.payload);
+    if (!names) return false;
+    std::tie(request.node_name, request.site) = *names;
+  } else if (!request.is_from_endpoint) {
+    return true;
+  }
+  if (!acceptor_ || number % 2 == next_number_ % 2) return false;
   last_receiver_ = {};
-  if (!acceptor_(*this, number, static_cast<ShardId>(item.value), *request)) close_stream(number);
+  if (!acceptor_(*this, number, static_cast<ShardId>(item.value), request)) close_stream(number);
   return true;
 }
 

@@ -46,11 +46,16 @@ class Link {
   // --- For the streams ---
 
   StreamNumber open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver);
+  StreamNumber open_endpoint_stream(ShardId shard_id, Receiver& receiver);
   void attach_receiver(StreamNumber number, Receiver& receiver) { receivers_[number] = &receiver; }
   // Detaches the receiver, and tells the peer.
   void close_stream(StreamNumber number);
 
-  void send_item(StreamNumber number, const Item& item);
+  // The peer gets `prefix` at the start of the payload.
+  void send_item(StreamNumber number, const Item& item, std::string_view prefix = {}) {
+    if (!std::exchange(has_urgent_item_, true)) schedule_flush();
+    append_item(number, item, prefix);
+  }
   // Works like send_item(), but the transport may wait briefly for another item to share the frame.
   void send_deferrable_item(StreamNumber number, const Item& item);
   // Returns whether a payload of `byte_count` may be sent now. Large ones wait sooner, so that they
@@ -109,7 +114,8 @@ class Link {
   virtual void schedule_flush() = 0;
   virtual void schedule_deferred_flush() { schedule_flush(); }
 
-  void append_item(StreamNumber number, const Item& item);
+  StreamNumber open_stream(const Item& item, Receiver& receiver);
+  void append_item(StreamNumber number, const Item& item, std::string_view prefix = {});
   bool accept_stream(StreamNumber number, const Item& item);
 
   const Acceptor acceptor_;

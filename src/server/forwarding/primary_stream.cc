@@ -184,7 +184,7 @@ void PrimaryStream::send_event(const Message& event) {
 }
 
 bool PrimaryStreams::accept_stream(Link& link, StreamNumber number, const StreamRequest& request) {
-  if (port_.find_shard() == nullptr) return false;
+  if (port_.find_shard() == nullptr || request.is_from_endpoint) return false;
   // Destroying the predecessor cancels its work, so that no record of it can follow the new fence.
   std::unique_ptr<PrimaryStream>& stream = streams_[request.node_name];
   if (stream && reach_injection_point("bug_keep_replaced_stream")) {

@@ -31,6 +31,9 @@ inline constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxLoggedReplyBytes = kMiB;
 inline constexpr std::size_t kMaxLoggedReplyBytesOnFullDisks = 256;
 
+// A primary consumes this without a reply.
+inline constexpr std::string_view kMultiRequest = "*1\r\n$5\r\nMULTI\r\n";
+
 // A primary gives this error to a request that it has undone for publishing behind a failed write.
 // It does not count as another failed write: on a connection that always has a publishing request
 // in flight, each refusal would cause the next.
@@ -93,7 +96,50 @@ enum class ItemType : std::uint8_t {
   // Failure::error. A reply without this item has kExecuted or kRejected.
   kFailure,
   kBlockFailure,  // This is kFailure with Failure::discards_block.
+
+  // The items of endpoint streams need ClusterVersion::k4, and endpoint/stream_protocol.h has their
+  // payloads. Between a relay and the primary, `session_index` identifies the relay.
+
+  // --- Between an endpoint and its relay ---
+  kOpenEndpointStream = 32,  // `value` is the shard's ID.
+  kEndpointStreamOpened,
+  kRelayProbe,  // The relay returns it.
+
+  // --- Between a relay and the primary ---
+  kOpenRelay,
+  kCloseRelay,
+
+  // --- From the endpoint ---
+  kEndpointContext,  // `payload` is the RequestContext with the index `value`.
+  // `payload` is a RequestHeader and RESP bytes. `sequence` is the tag, and `value` the client's
+  // ID.
+  kEndpointRequest,
+  // `payload` is the ClientEventDetails of the client `value`. `sequence` is a tag or a stamp.
+  kClientEvent,
+  kOriginAcknowledgement,  // `payload` is the shard::Acknowledgement of the context `value`.
+  // `value` bytes of large replies have arrived. `payload` is a ReplyCredit.
+  kReplyCredit,
+
+  // --- From the primary. `sequence` is the tag of a request. ---
+  kEndpointReply,  // `payload` is the reply, and `value` is from encode_reply_position().
+  kLargeReply,     // This is kEndpointReply with a LargeReplyHeader and a part of the reply.
+  // These two directly precede the item that ends the reply.
+  kEndpointFailure,      // `payload` is the FailureDetails.
+  kEndpointMessages,     // This corresponds to kMessages.
+  kEndpointScriptReads,  // This corresponds to kScriptReads.
+  kEndpointExpiry,       // This corresponds to kExpiry.
+  kProgress,             // `value` is the Progress, and `payload` is that of kBlocked.
+  kRequestCredit,        // Requests with the cost `value` have had their turn.
+  kStampFloor,           // The request is refused, because its stamp is not above `value`.
+  kStreamEnd,            // `payload` is an optional Redirection. This is the last item.
 };
+
+constexpr bool is_endpoint_item(ItemType type) { return type >= ItemType::kOpenEndpointStream; }
+
+// Returns whether an item travels from an endpoint to the primary.
+constexpr bool is_request_item(ItemType type) {
+  return type >= ItemType::kEndpointContext && type <= ItemType::kReplyCredit;
+}
 
 // Selects optional items. The first two serve CLIENT TRACKING, and the last needs a primary that
 // supports ClusterVersion::k4.
@@ -110,8 +156,9 @@ struct Item {
 };
 
 struct StreamRequest {
-  std::string node_name;
-  std::string site;
+  std::string node_name = {};
+  std::string site = {};
+  bool is_from_endpoint = false;  // The names are then empty. The type of the item encodes this.
 };
 
 // Holds what the primary needs to know about a connection to execute its requests.
