@@ -67,9 +67,7 @@ void ShardCopy::set_unloaded(bool is_unloaded) {
 
 void ShardCopy::tick(MonotonicTime now) {
   shard_.tick();
-  if (const store::Database* const database = shard_.find_database()) {
-    account_memory(static_cast<std::int64_t>(database->get_memory_bytes()));
-  }
+  if (!shard_.is_offloaded()) account_memory(static_cast<std::int64_t>(shard_.get_memory_bytes()));
   if (now - latency_window_start_ < kLatencyWindow) return;
   latency_window_start_ = now;
   commit_latency_p99_ = {};

@@ -45,7 +45,7 @@ class ShardCopy final : private shard::ShardHost {
   // write to memory that all workers share.
   void update_memory_accounting() {
     constexpr std::int64_t kMinDifferenceBytes = 64 * kKiB;
-    const auto bytes = static_cast<std::int64_t>(shard_.get_database().get_memory_bytes());
+    const auto bytes = static_cast<std::int64_t>(shard_.get_memory_bytes());
     if (std::abs(bytes - accounted_bytes_) >= kMinDifferenceBytes) account_memory(bytes);
   }
 

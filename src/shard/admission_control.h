@@ -64,6 +64,9 @@ class AdmissionControl {
   // Wakes the owner of `gate` at the next clock sample or tick. The first call for a request asks
   // the log's members for samples.
   void wait_for_clock_sample(ReplyGate& gate);
+  void wait_for_commit(ReplyGate& gate, Lsn lsn) const {
+    context_.tracker->wait_for_commit(gate.admission_waiter_, lsn);
+  }
 
   // Makes the writes of other gates to `slot` wait for `duration`. With 0, they continue. A call
   // has no effect if it would pause writes for more than half of the time.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "shard/outcome_keeper.h"
 
 namespace keelkv::shard {
 namespace {
@@ -69,7 +70,7 @@ void CopyRebuilder::start_rebuild() {
   context_.rebuild_state = RebuildState::kLoading;
   auto empty_database = std::make_unique<store::Database>();
   if (const Lsn snapshot_lsn = context_.session->get_status().snapshot.lsn; snapshot_lsn == 0) {
-    install_database(std::move(empty_database), {});
+    install_database(std::move(empty_database), {}, nullptr);
   } else {
     replace_database(std::move(empty_database));
     context_.host.load_snapshot(snapshot_lsn);
@@ -77,9 +78,11 @@ void CopyRebuilder::start_rebuild() {
 }
 
 void CopyRebuilder::install_database(std::unique_ptr<store::Database> database,
-                                     log::Position position) {
+                                     log::Position position,
+                                     std::unique_ptr<OutcomeTable> outcomes) {
   KEELKV_CHECK(context_.rebuild_state == RebuildState::kLoading);
   replace_database(std::move(database));
+  if (outcomes) context_.outcomes->get_table() = std::move(*outcomes);
   context_.applied_lsn = position.lsn;
   replayer_.restart_from(position.lsn);
   context_.rebuild_state = RebuildState::kNone;
@@ -94,6 +97,7 @@ void CopyRebuilder::replace_database(std::unique_ptr<store::Database> database) 
   forks_.interrupt_requests(context_.applied_lsn);
   forks_.discard_group();
   context_.host.schedule_background_work();
+  context_.outcomes->get_table() = {};
   context_.database->detach_listeners();
   context_.host.dispose_database(std::exchange(context_.database, std::move(database)));
   context_.database->set_observer(context_.key_observer);

@@ -7,6 +7,8 @@
 
 namespace keelkv::shard {
 
+class OutcomeTable;
+
 // Discards the database of a shard copy, and replaces it with a snapshot or with an empty one.
 class CopyRebuilder {
  public:
@@ -23,7 +25,9 @@ class CopyRebuilder {
   bool is_unloaded() const { return is_unloaded_; }
 
   // Answers ShardHost::load_snapshot(): continues from `database`, the state at `position`.
-  void install_database(std::unique_ptr<store::Database> database, log::Position position);
+  // `outcomes` may be null if the snapshot has none.
+  void install_database(std::unique_ptr<store::Database> database, log::Position position,
+                        std::unique_ptr<OutcomeTable> outcomes);
 
   void handle_snapshot_required(bool has_diverged);
   void handle_leadership_ended();

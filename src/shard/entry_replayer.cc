@@ -2,6 +2,7 @@
 
 #include "base/injection.h"
 #include "log/protocol/entry_time.h"
+#include "shard/outcome_keeper.h"
 #include "shard/record.h"
 #include "store/key_prefetcher.h"
 
@@ -74,7 +75,13 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
     if (decoded.receipt && receipt_listener_ != nullptr)
       receipt_listener_->handle_receipt(
           *decoded.receipt, {lsn, log::get_entry_time(entry.header), apply_earlier_records});
-    if (digest != nullptr) [[unlikely]] {
+    if (!decoded.origin_receipt.empty()) {
+      status = outcomes_.get_table().apply_receipt(decoded.origin_receipt);
+      if (!status) return;
+    }
+    if (const auto* const change = decoded.find_body<OutcomeRecord>()) [[unlikely]] {
+      status = outcomes_.get_table().apply_change(change->bytes);
+    } else if (digest != nullptr) [[unlikely]] {
       status = divergence_.check_digest(digest->bytes, entry.header.epoch, lsn, database);
     } else if (decoded.find_body<FenceRecord>() != nullptr) [[unlikely]] {
       if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();

@@ -12,8 +12,8 @@ namespace keelkv::shard {
 // Passes each record of a committed entry to the part of the shard copy that it concerns.
 class EntryReplayer {
  public:
-  EntryReplayer(ForkCoordinator& forks, DivergenceMonitor& divergence)
-      : forks_(forks), divergence_(divergence) {}
+  EntryReplayer(ForkCoordinator& forks, DivergenceMonitor& divergence, OutcomeKeeper& outcomes)
+      : forks_(forks), divergence_(divergence), outcomes_(outcomes) {}
 
   // The listener may be null.
   void set_receipt_listener(ReceiptListener* listener) { receipt_listener_ = listener; }
@@ -35,6 +35,7 @@ class EntryReplayer {
  private:
   ForkCoordinator& forks_;
   DivergenceMonitor& divergence_;
+  OutcomeKeeper& outcomes_;
   ReceiptListener* receipt_listener_ = nullptr;
   Lsn prefetched_lsn_ = 0;
   std::size_t remaining_entry_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "shard/maintenance.h"
 
+#include "shard/outcome_keeper.h"
+
 namespace keelkv::shard {
 
 void Maintenance::tick() {
@@ -12,6 +14,7 @@ void Maintenance::tick() {
   if (context_.is_accepting_commands && !context_.session->is_backlog_full()) {
     context_.divergence.record_clock_offset(
         context_.read_unix_time() - (context_.now.time_since_epoch() / 1ms), context_.now);
+    context_.outcomes->tick();
     if (context_.divergence.try_schedule_digest(context_.session->get_last_lsn(), context_.now)) {
       context_.session->append(encode_digest_record(context_.database->get_ordered_digest()));
       context_.last_digest_record = {context_.session->get_last_lsn(),

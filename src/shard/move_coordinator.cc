@@ -98,10 +98,15 @@ void MoveCoordinator::process_message(std::string_view bytes, MonotonicTime now)
   }
   std::visit(Overloaded{[&](const ImportChunk& chunk) { target_.handle_chunk(chunk, now); },
                         [&](const ImportFinish& finish) {
-                          target_.handle_finish(finish, /*is_source_being_read=*/false, now);
+                          target_.handle_finish(finish, /*is_source_being_read=*/false, {}, now);
                         },
                         [&](const ImportFinishDuringRead& request) {
-                          target_.handle_finish(request.finish, /*is_source_being_read=*/true, now);
+                          target_.handle_finish(request.finish, /*is_source_being_read=*/true, {},
+                                                now);
+                        },
+                        [&](const ImportFinishWithOutcomes& request) {
+                          target_.handle_finish(request.finish, request.is_during_read,
+                                                request.outcomes, now);
                         },
                         [&](const ImportReply& reply) { source_.handle_reply(reply, now); }},
              *message);

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/injection.h"
 #include "base/logging.h"
+#include "shard/outcome_keeper.h"
 #include "store/keyspace_reader.h"
 #include "store/snapshot/slot_exporter.h"
 
@@ -338,7 +339,13 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
                       .repeated_flushes = progress_->repeated_flushes,
                       .code = attempt_ ? attempt_->unsent_code : std::nullopt,
                       .expiry_watermark = context_.database->get_expiry_watermark()};
-  if (reads_.is_being_read(now)) {
+  // The freeze has committed, so the table has every receipt of the slots.
+  if (const OutcomeTable& table = context_.outcomes->get_table(); !table.is_empty()) {
+    const std::string outcomes = table.encode_export(frozen.slots);
+    context_.send_message(
+        frozen.peer_shard,
+        ImportFinishWithOutcomes{std::move(finish), reads_.is_being_read(now), outcomes});
+  } else if (reads_.is_being_read(now)) {
     context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
   } else {
     context_.send_message(frozen.peer_shard, std::move(finish));

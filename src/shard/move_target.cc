@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "commands/scripting/stored_code.h"
 #include "log/protocol/entry.h"
+#include "shard/outcome_keeper.h"
 #include "store/effect_applier.h"
 #include "store/key_expirer.h"
 
@@ -213,7 +214,7 @@ Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_im
 }
 
 void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_read,
-                               MonotonicTime now) {
+                               std::string_view outcomes, MonotonicTime now) {
   const SlotOwnership& ownership = context_.slots;
   if (!context_.is_accepting_commands || ownership.has_uncommitted_state() ||
       reach_injection_point("move_target_ignores_finish")) {
@@ -239,6 +240,7 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
     // The source has used its permission late, and may no longer know of this client's read.
     is_source_being_read |=
         is_keyless_pause_overdue(now) && admission_.has_paused_keyless_command();
+    if (!outcomes.empty()) context_.outcomes->log_import(outcomes);
     send_reply(take_ownership(finish, is_source_being_read), transfer, owned_outcome);
   } else {
     reach_injection_point("move_target_refusing");

@@ -15,7 +15,8 @@ class MoveTarget {
       : context_(context), admission_(admission) {}
 
   void handle_chunk(const ImportChunk& chunk, MonotonicTime now);
-  void handle_finish(const ImportFinish& finish, bool is_source_being_read, MonotonicTime now);
+  void handle_finish(const ImportFinish& finish, bool is_source_being_read,
+                     std::string_view outcomes, MonotonicTime now);
   void tick(MonotonicTime now);
   void begin_term(MonotonicTime now) { reads_.record_read(now); }
   void end_term();

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -60,8 +61,8 @@ class OutcomeRecorder {
    public:
     virtual ~Owner() = default;
 
-    // get_status() is no longer kExecute. This may come from inside another recorder's
-    // check_request(), and the callback rule of docs/contributors/architecture.md applies.
+    // get_status() is no longer kExecute. This may come from inside any recorder's
+    // check_request(), so it may only queue work, and must not destroy a recorder.
     virtual void handle_path_end(OutcomeRecorder& recorder) = 0;
   };
 
@@ -93,7 +94,16 @@ class OutcomeRecorder {
   std::size_t get_memory_bytes() const;
 
  private:
+  friend class OutcomeKeeper;
+
   struct State;
+
+  Path get_path() const;
+  // `higher_path` is empty unless a fence is the cause.
+  void set_final_status(std::optional<Path> higher_path);
+  void end_path(std::optional<Path> higher_path);
+  Decision end_stream(Admission admission);
+  Decision check_with_table(const RequestIdentity& request, ReplyGate& gate);
 
   Verdict status_ = Verdict::kExecute;
   const std::unique_ptr<State> state_;

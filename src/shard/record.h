@@ -25,6 +25,11 @@ struct DigestRecord {
 // It begins the stream of a gateway, and changes no data.
 struct FenceRecord {};
 
+// See outcome_change.h. It changes no data.
+struct OutcomeRecord {
+  std::string_view bytes;  // They include the type.
+};
+
 // See record_group.h.
 struct GroupRecord {
   std::string_view bytes;  // They include the type.
@@ -38,7 +43,9 @@ struct GroupRecord {
 struct DecodedRecord {
   std::string_view digest_prefix;  // It includes its type, and is empty if there is none.
   std::optional<Receipt> receipt;
-  std::variant<EpochRecord, EffectsRecord, DigestRecord, FenceRecord, GroupRecord> body;
+  std::string_view origin_receipt;  // See origin_receipt.h. It is empty if there is none.
+  std::variant<EpochRecord, EffectsRecord, DigestRecord, FenceRecord, GroupRecord, OutcomeRecord>
+      body;
 
   // Returns null unless the body has that type.
   template <typename Body>
@@ -67,7 +74,14 @@ struct DecodedRecord {
     decoded.digest_prefix = record.substr(0, kDigestPrefixBytes);
     record.remove_prefix(kDigestPrefixBytes);
   }
-  if (get_record_type(record) == RecordType::kReceipt) decoded.receipt = take_receipt(record);
+  if (const RecordType type = get_record_type(record); type == RecordType::kReceipt) {
+    decoded.receipt = take_receipt(record);
+  } else if (type == RecordType::kOriginReceipt) {
+    // A malformed record stays unchanged, so that decoding it as effects fails.
+    ByteReader reader(record.substr(1));
+    decoded.origin_receipt = reader.read_string();
+    if (!reader.has_failed()) record = reader.get_remaining();
+  }
   if (record.empty()) return decoded;
   switch (get_record_type(record)) {
     case RecordType::kDigest:
@@ -75,6 +89,9 @@ struct DecodedRecord {
       break;
     case RecordType::kFence:
       decoded.body = FenceRecord{};
+      break;
+    case RecordType::kOutcomeChange:
+      decoded.body = OutcomeRecord{record};
       break;
     case RecordType::kGroupBegin:
     case RecordType::kGroupFragment:

@@ -19,6 +19,8 @@ enum class RecordType : std::uint8_t {
   kReceipt = 0x40,
   kFence = 0x44,
   kDigestPrefix = 0x48,
+  kOriginReceipt = 0x4C,
+  kOutcomeChange = 0xFC,  // No effect begins with this byte, which a snapshot's readers rely on.
 };
 
 // An epoch record is empty, and counts as effects.

@@ -2,6 +2,7 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "shard/outcome_keeper.h"
 
 namespace keelkv::shard {
 
@@ -21,6 +22,7 @@ void RoleTracker::handle_leadership_started() {
 void RoleTracker::handle_commit(Lsn commit_lsn) {
   context_.applied_lsn = commit_lsn;
   context_.database->mark_committed(commit_lsn);
+  context_.outcomes->handle_commit(commit_lsn);
   if (context_.slots.commit(commit_lsn)) handle_slot_change();
   context_.tracker->advance_commit(commit_lsn);
   forks_.handle_commit(commit_lsn);
@@ -37,6 +39,8 @@ void RoleTracker::handle_leadership_ended() {
   prepare_rollback();
   has_unresolved_term_ = true;
   context_.database->roll_back_to(context_.applied_lsn);
+  context_.outcomes->handle_commit(context_.applied_lsn);
+  context_.outcomes->end_term();
   forks_.interrupt_requests(context_.applied_lsn);
   context_.host.schedule_background_work();
   reload_slots();

@@ -1,5 +1,6 @@
 #include "shard/shard.h"
 
+#include "shard/outcome_keeper.h"
 #include "shard/record_type.h"
 
 namespace keelkv::shard {
@@ -11,6 +12,7 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
 
 Shard::~Shard() {
   context_.tracker->close();
+  context_.outcomes->end_term();
   moves_.get_source().end_term();
   end_forked_requests();
   forks_.discard_group();
@@ -29,6 +31,10 @@ Dependency Shard::try_log_fence(std::string_view gateway_node) {
   std::string record(1, static_cast<char>(RecordType::kFence));
   return {context_.session->append(record.append(gateway_node)),
           context_.tracker->get_active_term_id(), true};
+}
+
+std::size_t Shard::get_memory_bytes() const {
+  return context_.database->get_memory_bytes() + context_.outcomes->get_memory_bytes();
 }
 
 void Shard::set_key_observer(store::KeyObserver* observer) {

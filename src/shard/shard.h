@@ -32,6 +32,8 @@ class Shard final {
     return admission_.admit(gate, request);
   }
   void wait_for_clock_sample(ReplyGate& gate) { admission_.wait_for_clock_sample(gate); }
+  // Wakes the owner of `gate` when the term commits `lsn` or ends.
+  void wait_for_commit(ReplyGate& gate, Lsn lsn) { admission_.wait_for_commit(gate, lsn); }
   void pause_other_writers(const ReplyGate& gate, Slot slot, Duration duration) {
     admission_.pause_other_writers(gate, slot, duration);
   }
@@ -135,6 +137,8 @@ class Shard final {
   const log::ShardTime& get_time() const { return context_.time; }
   MonotonicTime get_refresh_time() const { return context_.now; }
   bool is_local_clock_stopped() const { return context_.time.is_local_clock_stopped; }
+  // Returns the size of the data and the outcomes. Precondition: !is_offloaded().
+  std::size_t get_memory_bytes() const;
 
   // --- Parts ---
 
@@ -146,6 +150,7 @@ class Shard final {
   log::LogSession& get_log_session() const { return *context_.session; }
   CommitTracker& get_commit_tracker() const { return *context_.tracker; }
   const SlotOwnership& get_slot_ownership() const { return context_.slots; }
+  OutcomeKeeper& get_outcomes() const { return *context_.outcomes; }
   const DivergenceMonitor& get_divergence_monitor() const { return context_.divergence; }
   Histogram& get_commit_latency() { return admission_.get_commit_latency(); }
   CommandRunner& get_command_runner() { return commands_; }
@@ -164,7 +169,7 @@ class Shard final {
   AdmissionControl admission_{context_, forks_};
   MoveCoordinator moves_{context_, admission_, forks_};
   SlowCommandRunner slow_commands_{context_, commands_, forks_, moves_.get_source()};
-  EntryReplayer replayer_{forks_, context_.divergence};
+  EntryReplayer replayer_{forks_, context_.divergence, *context_.outcomes};
   RoleTracker roles_{context_, admission_, forks_, moves_};
   CopyRebuilder rebuilder_{context_, roles_, forks_, replayer_};
   Maintenance maintenance_{context_, forks_, moves_, rebuilder_};

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/injection.h"
+#include "shard/outcome_keeper.h"
 #include "shard/time_wait.h"
 
 namespace keelkv::shard {
@@ -23,10 +24,13 @@ ShardContext::ShardContext(ShardOptions shard_options, ShardHost& shard_host)
               .request_confirmation =
                   [this](ReadRound round) { session->request_confirmation(round); }})),
       gated_actions(*tracker, [this] { host.schedule_background_work(); }),
-      slots(options.initial_slots) {
+      slots(options.initial_slots),
+      outcomes(std::make_unique<OutcomeKeeper>(*this)) {
   database->set_served_slots(slots.get_served_slots());
   database->set_task_runner(make_task_runner(TaskLength::kLong));
 }
+
+ShardContext::~ShardContext() = default;
 
 void ShardContext::defer_event(std::move_only_function<void()> event) const {
   offload->deferred_events.push_back(std::move(event));

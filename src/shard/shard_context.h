@@ -18,6 +18,8 @@
 
 namespace keelkv::shard {
 
+class OutcomeKeeper;
+
 enum class Role : std::uint8_t { kLoading, kReplica, kPrimary };
 enum class RebuildState : std::uint8_t { kNone, kScheduled, kLoading, kUnloaded };
 
@@ -29,6 +31,10 @@ struct ShardOptions {
   Duration reply_timeout = 1500ms;
   // A fragment of a record group holds about this much, before compression.
   std::size_t fragment_bytes = 64 * kKiB;
+  // The primary forgets an origin that has had no stream for this long.
+  Duration origin_timeout = 5min;
+  // Above this size of the stored replies, it forgets the origin that has most of them.
+  std::size_t max_outcome_bytes = 64 * kMiB;
 };
 
 // Holds the state that the parts of one Shard share.
@@ -45,6 +51,7 @@ struct ShardContext {
   };
 
   ShardContext(ShardOptions shard_options, ShardHost& shard_host);
+  ~ShardContext();
 
   ShardId get_id() const { return options.session.shard_id; }
   Epoch get_epoch() const { return session->get_epoch(); }
@@ -110,6 +117,7 @@ struct ShardContext {
 
   GatedActions gated_actions;
   SlotOwnership slots;
+  const std::unique_ptr<OutcomeKeeper> outcomes;
   DivergenceMonitor divergence;
   Dependency last_digest_record;  // This copy has appended it as the primary.
   // The tasks of make_task_runner() set this.

@@ -62,6 +62,13 @@ struct ImportFinishDuringRead {
   ImportFinish finish;
 };
 
+// Replaces both if the source has outcomes, which it can have only from cluster version 4 on.
+struct ImportFinishWithOutcomes {
+  ImportFinish finish;
+  bool is_during_read = false;
+  std::string_view outcomes;  // See OutcomeTable::encode_export().
+};
+
 enum class ImportOutcome : std::uint8_t {
   kReceived,     // The first `chunk_count` chunks are committed.
   kInterrupted,  // The target cannot continue this attempt. Says nothing about ownership.
@@ -79,7 +86,7 @@ struct ImportReply {
   bool may_freeze = false;
 };
 
-using SlotMoveMessage =
-    std::variant<ImportChunk, ImportFinish, ImportReply, ImportFinishDuringRead>;
+using SlotMoveMessage = std::variant<ImportChunk, ImportFinish, ImportReply, ImportFinishDuringRead,
+                                     ImportFinishWithOutcomes>;
 
 }  // namespace keelkv::shard

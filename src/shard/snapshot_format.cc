@@ -12,6 +12,7 @@
 #include "base/injection.h"
 #include "base/parallel.h"
 #include "base/thread_start.h"
+#include "shard/outcome_table.h"
 
 namespace keelkv::shard {
 namespace {
@@ -33,6 +34,7 @@ struct Partition {
 std::vector<Partition> group_sections(const log::SnapshotIndex& index) {
   std::map<std::uint64_t, Partition> partitions_by_tag;
   for (std::size_t section_index = 0; section_index < index.sections.size(); ++section_index) {
+    if (index.sections[section_index].tag == kOutcomePartition) continue;
     Partition& partition = partitions_by_tag[index.sections[section_index].tag];
     partition.section_indexes.push_back(section_index);
     partition.size_bytes += index.sections[section_index].size_bytes;
@@ -193,6 +195,19 @@ Result<std::unique_ptr<store::Database>> load_database(
                                                          database->get_ordered_digest(), expected));
   }
   return database;
+}
+
+Result<std::unique_ptr<OutcomeTable>> load_outcomes(log::SnapshotDownload& download) {
+  const std::vector<log::SnapshotSection>& sections = download.get_index().sections;
+  const auto found = std::ranges::find(sections, kOutcomePartition, &log::SnapshotSection::tag);
+  if (found == sections.end()) return nullptr;
+  KEELKV_ASSIGN_OR_RETURN(const std::string section,
+                          download.read_section(found - sections.begin()));
+  std::string record;
+  KEELKV_RETURN_IF_ERROR(decompress_section(section, record));
+  auto table = std::make_unique<OutcomeTable>();
+  KEELKV_RETURN_IF_ERROR(table->apply_change(record));
+  return table;
 }
 
 }  // namespace keelkv::shard

@@ -19,6 +19,10 @@ namespace keelkv::shard {
 
 // Bounds the number of threads that can load one snapshot.
 inline constexpr std::size_t kSnapshotPartitionCount = 16;
+// The one section with this tag has OutcomeKeeper::encode_state() instead of effects.
+inline constexpr std::size_t kOutcomePartition = 256;
+
+class OutcomeTable;
 
 std::string encode_snapshot_metadata(const store::SnapshotDigests& digests);
 Result<store::SnapshotDigests> decode_snapshot_digests(std::string_view metadata);
@@ -42,5 +46,7 @@ Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& do
                                                        const std::stop_token& stop_token,
                                                        const SectionFilter& filter = {},
                                                        const LoadObserver& observer = {});
+// Returns null if the snapshot has no outcomes. Blocks.
+Result<std::unique_ptr<OutcomeTable>> load_outcomes(log::SnapshotDownload& download);
 
 }  // namespace keelkv::shard

@@ -1,6 +1,7 @@
-// The input is a sequence of log records, each after its size: effects, receipts, fences and record
-// groups. Applying them must succeed or fail cleanly.
+// The input is a sequence of log records, each after its size: effects, receipts, fences, changes
+// of outcomes and record groups. Applying them must succeed or fail cleanly.
 #include "shard/group_replayer.h"
+#include "shard/outcome_table.h"
 #include "shard/receipt.h"
 #include "shard/record.h"
 #include "store/database.h"
@@ -11,8 +12,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace keelkv::shard;
   store::Database database;
   GroupReplayer replayer;
+  OutcomeTable outcomes;
   for (ByteReader reader({reinterpret_cast<const char*>(data), size}); !reader.is_at_end();) {
     const DecodedRecord decoded = decode_record(reader.read_string());
+    if (!decoded.origin_receipt.empty() && !outcomes.apply_receipt(decoded.origin_receipt)) break;
+    const auto* const change = decoded.find_body<OutcomeRecord>();
+    if (change != nullptr && !outcomes.apply_change(change->bytes)) break;
     const bool is_group_record = decoded.find_body<GroupRecord>() != nullptr;
     std::string record(decoded.get_data());
     const RecordType type = get_record_type(record);

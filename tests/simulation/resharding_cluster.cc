@@ -232,6 +232,9 @@ void ReshardingCluster::send_message(std::string bytes) {
           [&](const shard::ImportFinishDuringRead& request) {
             return moves_[request.finish.transfer.attempt.move_id - 1].target;
           },
+          [&](const shard::ImportFinishWithOutcomes& request) {
+            return moves_[request.finish.transfer.attempt.move_id - 1].target;
+          },
           [&](const auto& request) { return moves_[request.transfer.attempt.move_id - 1].target; }},
       message);
   if (const auto* finish = std::get_if<shard::ImportFinish>(&message))

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "base/threshold.h"
+#include "shard/outcome_keeper.h"
 #include "shard/shard.h"
 #include "simulation/forked_operation.h"
 #include "simulation/simulated_links.h"
@@ -249,6 +250,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
           session.is_leader() ? session.seal_entry() : session.get_commit_position();
       snapshot_.emplace(shard_.get_database(),
                         store::SnapshotOptions{.max_immediate_value_bytes = 256});
+      snapshot_outcomes_ = shard_.get_outcomes().encode_state();
     } else if (!snapshot_->is_complete()) {
       snapshot_->run_step();
     } else if (shard_.get_commit_lsn() >= snapshot_position_.lsn) {
@@ -257,7 +259,9 @@ class ShardApplication::Copy final : private shard::ShardHost {
         sections.push_back(std::move(section->effects));
       if (snapshot_position_.lsn > 0) {
         reach_injection_point("simulation_snapshot_published");
-        cluster_.publish_snapshot(node_, shard_.get_id(), {snapshot_position_, encode(sections)});
+        cluster_.publish_snapshot(
+            node_, shard_.get_id(),
+            {snapshot_position_, encode(std::pair(sections, snapshot_outcomes_))});
       }
       snapshot_.reset();
     }
@@ -323,15 +327,20 @@ class ShardApplication::Copy final : private shard::ShardHost {
         return;
       }
       auto database = std::make_unique<store::Database>();
+      auto outcomes = std::make_unique<shard::OutcomeTable>();
       if (snapshot) {
-        const auto sections = decode<std::vector<std::string_view>>(snapshot->bytes).value();
+        const auto [sections, outcome_record] =
+            decode<std::pair<std::vector<std::string_view>, std::string_view>>(snapshot->bytes)
+                .value();
+        if (!outcome_record.empty()) outcomes->apply_change(outcome_record).value();
         for (const std::string_view section : sections) {
           database->load_snapshot_section(section).value();
         }
         database->finish_loading().value();
       }
       shard_.get_rebuilder().install_database(std::move(database),
-                                              snapshot ? snapshot->position : log::Position{});
+                                              snapshot ? snapshot->position : log::Position{},
+                                              std::move(outcomes));
     });
   }
 
@@ -354,6 +363,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
   shard::Shard shard_;
   std::optional<store::SnapshotWriter> snapshot_;
   log::Position snapshot_position_;
+  std::string snapshot_outcomes_;
   std::deque<Connection> connections_;
   std::optional<CommandPort> command_port_;
 };

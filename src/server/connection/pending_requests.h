@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "base/fifo_buffer.h"
 #include "server/executor/command_queue.h"
 #include "server/executor/failure.h"
-#include "server/forwarding/fifo_buffer.h"
 #include "server/subscription_registry.h"
 
 namespace keelkv::server {

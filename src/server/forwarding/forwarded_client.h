@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "server/forwarding/fifo_buffer.h"
+#include "base/fifo_buffer.h"
 #include "server/forwarding/protocol.h"
 #include "server/session.h"
 #include "shard/receipt.h"

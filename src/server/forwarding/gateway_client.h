@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/fifo_buffer.h"
 #include "server/connection/remote_channel.h"
-#include "server/forwarding/fifo_buffer.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/protocol.h"
 #include "server/forwarding/unresolved_read.h"

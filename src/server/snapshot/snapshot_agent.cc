@@ -213,7 +213,7 @@ void SnapshotAgent::continue_load() {
     return;
   }
   load_timer_.cancel();
-  auto& [database, description] = **result;
+  auto& [database, description, outcomes] = **result;
   newest_snapshot_.lsn = description.lsn;
   newest_snapshot_.time = description.timestamp;
   problem_.clear();
@@ -221,8 +221,8 @@ void SnapshotAgent::continue_load() {
            shard_.get_id(), description.lsn, database->get_statistics().key_count,
            database->get_memory_bytes(), to_seconds(MonotonicClock::now() - load_start_time_));
   reach_injection_point("snapshot_before_install");
-  shard_.get_rebuilder().install_database(std::move(database),
-                                          {description.epoch, description.lsn});
+  shard_.get_rebuilder().install_database(std::move(database), {description.epoch, description.lsn},
+                                          std::move(outcomes));
 }
 
 }  // namespace keelkv::server

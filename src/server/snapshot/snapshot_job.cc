@@ -4,6 +4,7 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "shard/outcome_keeper.h"
 #include "shard/snapshot_format.h"
 
 namespace keelkv::server {
@@ -74,6 +75,10 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
       uploader_(options_),
       step_job_(loop.get_background_scheduler(), [this] { resume(); }),
       poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {
+  if (std::string outcomes = shard.get_outcomes().encode_state(); !outcomes.empty()) {
+    uploader_.add_section({shard::kOutcomePartition, std::move(outcomes)});
+    scanned_queue_bytes_ = uploader_.get_queued_bytes();
+  }
   reach_injection_point("snapshot_started");
   step_job_.schedule(io::BackgroundGroup::kScan);
 }

@@ -55,7 +55,9 @@ Result<LoadedSnapshot> download_and_load(const TransferOptions& options, Lsn min
                                                       options.shard_id, min_lsn));
   KEELKV_ASSIGN_OR_RETURN(auto database,
                           shard::load_database(*download, thread_count, percent, stop_token));
-  return LoadedSnapshot{std::move(database), download->get_index().description};
+  KEELKV_ASSIGN_OR_RETURN(auto outcomes, shard::load_outcomes(*download));
+  return LoadedSnapshot{std::move(database), download->get_index().description,
+                        std::move(outcomes)};
 }
 
 }  // namespace
@@ -111,7 +113,8 @@ class SnapshotUploader::SharedState {
     while (true) {
       KEELKV_ASSIGN_OR_RETURN(const auto section, wait_for_section());
       if (!section) break;
-      KEELKV_RETURN_IF_ERROR(verifier.add_section(*section));
+      if (section->partition != shard::kOutcomePartition)
+        KEELKV_RETURN_IF_ERROR(verifier.add_section(*section));
       shard::compress_section(section->effects, compressed);
       KEELKV_RETURN_IF_ERROR(upload.add_section(section->partition, compressed));
       reach_injection_point("snapshot_section_uploaded");

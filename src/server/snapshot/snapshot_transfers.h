@@ -12,6 +12,7 @@
 #include "io/peer_channel.h"
 #include "log/protocol/entry.h"
 #include "log/snapshot/snapshot_index.h"
+#include "shard/outcome_table.h"
 #include "store/database.h"
 #include "store/snapshot/section_builder.h"
 #include "store/snapshot/snapshot_digests.h"
@@ -85,6 +86,7 @@ class LogDigestTask {
 struct LoadedSnapshot {
   std::unique_ptr<store::Database> database;
   log::SnapshotDescription description;
+  std::unique_ptr<shard::OutcomeTable> outcomes;  // It may be null.
 };
 
 // Downloads and loads the newest snapshot at or above `min_lsn`.

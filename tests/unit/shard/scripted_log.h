@@ -132,7 +132,10 @@ class ScriptedSession final : public log::LogSession {
 class ScriptedCopy final : private ShardHost, private log::LogClient {
  public:
   explicit ScriptedCopy(ShardId id = 0, std::vector<SlotRange> slots = {{0, kSlotCount - 1}})
-      : shard({.node_name = "self", .session = {.shard_id = id}, .initial_slots = std::move(slots)},
+      : shard({.node_name = "self",
+               .session = {.shard_id = id},
+               .initial_slots = std::move(slots),
+               .max_outcome_bytes = 8 * kMiB},
               *this, *this) {}
 
   void advance_time(Duration duration) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "shard/outcome_table.h"
 #include "unit/shard/scripted_log.h"
 
 namespace keelkv::shard {
@@ -150,7 +151,8 @@ TEST_F(PrimaryTest, WriteThatASnapshotMayContainIsUncertain) {
   session_.require_snapshot(100);
   copy_.run_background_work();
   ASSERT_EQ(copy_.requested_snapshot_lsn, 100);
-  copy_.shard.get_rebuilder().install_database(std::make_unique<store::Database>(), {2, 100});
+  copy_.shard.get_rebuilder().install_database(std::make_unique<store::Database>(), {2, 100},
+                                               nullptr);
   session_.deliver({""}, false);
   copy_.advance_time(2s);
   EXPECT_THAT(writer_.take_replies(), StartsWith("-UNCERTAIN"));

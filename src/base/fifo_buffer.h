@@ -5,7 +5,7 @@
 
 #include "base/buffer_retention.h"
 
-namespace keelkv::server {
+namespace keelkv {
 
 // Represents a queue in one std::string or std::vector, which allocates nothing in its steady
 // state.
@@ -50,4 +50,4 @@ class FifoBuffer {
   std::size_t first_index_ = 0;
 };
 
-}  // namespace keelkv::server
+}  // namespace keelkv

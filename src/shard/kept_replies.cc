@@ -1,0 +1,150 @@
+#include "shard/kept_replies.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+#include "base/threshold.h"
+
+namespace keelkv::shard {
+namespace {
+
+constexpr Threshold kMaxKeptBytes{"kept_reply_bytes", 1 * kMiB, 64, 4 * kKiB};
+// Beyond this, a lost reply that precedes a write is refused in a resend, which is still safe.
+constexpr std::size_t kMaxEvictedClientCount = 64 * kKiB;
+constexpr std::size_t kMinBucketCount = 16;
+
+}  // namespace
+
+bool is_acknowledged(const Acknowledgement& acknowledgement, Stamp stamp) {
+  return stamp < acknowledgement.end_stamp &&
+         !std::ranges::binary_search(acknowledgement.pending_stamps, stamp);
+}
+
+void KeptReplies::keep_reply(const RequestIdentity& request, std::string_view reply,
+                             std::uint8_t outcome) {
+  if (reply.size() > kMaxCarriedBytes) [[unlikely]] {
+    reply = {};
+  }
+  const Sequence sequence = get_end_sequence();
+  Entry& entry = entries_.get_tail().emplace_back(make_reply_header(request, reply), 0,
+                                                  first_offset_ + bytes_.size());
+  entry.header.outcome = outcome;
+  bytes_.get_tail().append(reply);
+  if (request.spans_slots) last_spanning_sequence_ = sequence;
+  if (entries_.size() > buckets_.size()) [[unlikely]] {
+    buckets_.assign(std::max(kMinBucketCount, 2 * buckets_.size()), 0);
+    for (Sequence earlier = first_sequence_; earlier < sequence; ++earlier) link_entry(earlier);
+  }
+  link_entry(sequence);
+  while (bytes_.size() + (entries_.size() * sizeof(Entry)) > kMaxKeptBytes.get()) [[unlikely]] {
+    evict_oldest();
+  }
+}
+
+KeptReplies::Sequence& KeptReplies::get_bucket(ClientId client_id, Slot slot) {
+  constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
+  const std::uint64_t hash = ((client_id * kSlotCount) + slot) * kGoldenRatio;
+  return buckets_[hash >> std::countl_zero(buckets_.size() - 1)];
+}
+
+void KeptReplies::link_entry(Sequence sequence) {
+  Entry& entry = get_entry(sequence);
+  entry.previous_in_bucket =
+      std::exchange(get_bucket(entry.header.client_id, entry.header.slot), sequence);
+}
+
+void KeptReplies::remove_oldest(std::size_t entry_count) {
+  const std::size_t byte_count =
+      entry_count == entries_.size() ? bytes_.size() : entries_[entry_count].offset - first_offset_;
+  entries_.remove_prefix(entry_count);
+  bytes_.remove_prefix(byte_count);
+  first_sequence_ += entry_count;
+  first_offset_ += byte_count;
+}
+
+void KeptReplies::evict_oldest() {
+  if (const ReplyHeader& header = entries_[0].header;
+      !header.is_carried && evicted_stamps_.size() < kMaxEvictedClientCount) {
+    Stamp& stamp = evicted_stamps_[header.client_id];
+    stamp = std::max(stamp, header.stamp);
+  }
+  remove_oldest(1);
+}
+
+void KeptReplies::drop_acknowledged(const Acknowledgement& acknowledgement) {
+  std::size_t entry_count = 0;
+  while (entry_count < entries_.size() &&
+         is_acknowledged(acknowledgement, entries_[entry_count].header.stamp)) {
+    ++entry_count;
+  }
+  if (entry_count > 0) remove_oldest(entry_count);
+  if (evicted_stamps_.empty()) [[likely]] {
+    return;
+  }
+  absl::erase_if(evicted_stamps_, [&](const auto& client) {
+    return is_acknowledged(acknowledgement, client.second);
+  });
+}
+
+void KeptReplies::select_entries(const RequestIdentity& request,
+                                 const Acknowledgement& acknowledgement) {
+  selection_.clear();
+  if (entries_.empty()) return;
+  const bool uses_chain = !request.spans_slots && last_spanning_sequence_ < first_sequence_;
+  Sequence sequence =
+      uses_chain ? get_bucket(request.client_id, request.slot) : get_end_sequence() - 1;
+  while (sequence >= first_sequence_) {
+    Entry& entry = get_entry(sequence);
+    sequence = uses_chain ? entry.previous_in_bucket : sequence - 1;
+    const ReplyHeader& header = entry.header;
+    if (!header.is_ordered_with(request) || header.stamp >= request.stamp) continue;
+    // The earlier entries of a chain are then acknowledged or carried too.
+    if (header.stamp < request.client_end_stamp || header.is_carried) {
+      if (uses_chain) return;
+    } else if (!is_acknowledged(acknowledgement, header.stamp)) {
+      selection_.push_back(&entry);
+    }
+  }
+}
+
+bool KeptReplies::can_carry(const RequestIdentity& request, const Acknowledgement& acknowledgement,
+                            std::size_t max_bytes) {
+  if (const auto evicted = evicted_stamps_.find(request.client_id);
+      evicted != evicted_stamps_.end() && evicted->second >= request.client_end_stamp &&
+      evicted->second < request.stamp && !is_acknowledged(acknowledgement, evicted->second)) {
+    return false;
+  }
+  select_entries(request, acknowledgement);
+  std::size_t byte_count = 0;
+  for (const Entry* entry : selection_) {
+    if (entry->header.reply_bytes == 0) return false;
+    byte_count += kMaxEncodedReplyHeaderBytes + entry->header.reply_bytes;
+  }
+  return byte_count <= max_bytes;
+}
+
+void KeptReplies::carry_replies(const RequestIdentity& request,
+                                const Acknowledgement& acknowledgement, Stamp& last_stamp,
+                                std::string& output) {
+  select_entries(request, acknowledgement);
+  const std::size_t max_size = output.size() + kMaxCarriedBytes;
+  for (Entry* const entry : selection_ | std::views::reverse) {
+    ReplyHeader& header = entry->header;
+    if (header.reply_bytes == 0 ||
+        output.size() + kMaxEncodedReplyHeaderBytes + header.reply_bytes > max_size) {
+      continue;
+    }
+    header.is_carried = true;
+    char buffer[kMaxEncodedReplyHeaderBytes];
+    output.append(buffer, store_reply_header(buffer, header, last_stamp) - buffer)
+        .append(bytes_.data() + (entry->offset - first_offset_), header.reply_bytes);
+  }
+}
+
+std::size_t KeptReplies::get_memory_bytes() const {
+  return bytes_.size() + (entries_.size() * sizeof(Entry)) + (buckets_.size() * sizeof(Sequence)) +
+         (evicted_stamps_.capacity() * (sizeof(ClientId) + sizeof(Stamp)));
+}
+
+}  // namespace keelkv::shard

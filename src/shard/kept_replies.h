@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "base/fifo_buffer.h"
+#include "shard/origin_receipt.h"
+
+namespace keelkv::shard {
+
+bool is_acknowledged(const Acknowledgement& acknowledgement, Stamp stamp);
+
+// Holds a path's unacknowledged replies to requests without a record. A resend of such a request
+// cannot execute after a later write of its client and slot, so that write's receipt carries them.
+class KeptReplies {
+ public:
+  // A receipt carries at most this much, which includes the headers.
+  static constexpr std::size_t kMaxCarriedBytes = 64 * kKiB;
+
+  void keep_reply(const RequestIdentity& request, std::string_view reply, std::uint8_t outcome);
+  void drop_acknowledged(const Acknowledgement& acknowledgement);
+
+  // Returns whether all replies that the receipt of `request` needs are here, within `max_bytes`.
+  bool can_carry(const RequestIdentity& request, const Acknowledgement& acknowledgement,
+                 std::size_t max_bytes);
+  // Appends those that are here in the format of a receipt, and advances `last_stamp`.
+  void carry_replies(const RequestIdentity& request, const Acknowledgement& acknowledgement,
+                     Stamp& last_stamp, std::string& output);
+
+  std::size_t get_memory_bytes() const;
+
+ private:
+  // Entries are numbered from 1 in the order of keep_reply().
+  using Sequence = std::uint64_t;
+
+  struct Entry {
+    ReplyHeader header;  // Its `is_carried` says whether a receipt has the reply already.
+    Sequence previous_in_bucket = 0;
+    std::uint64_t offset = 0;  // This counts from the first byte that was ever kept.
+  };
+
+  Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
+  Sequence get_end_sequence() const { return first_sequence_ + entries_.size(); }
+  Sequence& get_bucket(ClientId client_id, Slot slot);
+  void link_entry(Sequence sequence);
+  void remove_oldest(std::size_t entry_count);
+  void evict_oldest();
+  // Fills `selection_` with the entries that the receipt of `request` needs, the newest first.
+  void select_entries(const RequestIdentity& request, const Acknowledgement& acknowledgement);
+
+  FifoBuffer<std::vector<Entry>> entries_;
+  FifoBuffer<std::string> bytes_;
+  Sequence first_sequence_ = 1;
+  std::uint64_t first_offset_ = 0;
+  // Each chain descends, and ends below `first_sequence_`, so a removal need not unlink anything.
+  std::vector<Sequence> buckets_;
+  Sequence last_spanning_sequence_ = 0;
+  // This has the highest stamp of each client's replies that were dropped before they were
+  // acknowledged or carried.
+  absl::flat_hash_map<ClientId, Stamp> evicted_stamps_;
+  std::vector<Entry*> selection_;
+};
+
+}  // namespace keelkv::shard

@@ -1,0 +1,280 @@
+#include "shard/outcome_keeper.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "base/logging.h"
+#include "base/threshold.h"
+
+namespace keelkv::shard {
+namespace {
+
+// An acknowledgement that no receipt has taken gets a record of its own after this delay, or once
+// that deletes about kMinDeletedBytes.
+constexpr Threshold kDeletionDelayMs{"reply_deletion_delay_ms", 1000, 1, 1000};
+constexpr std::size_t kMinDeletedBytes = 64 * kKiB;
+constexpr std::size_t kMaxIdleOriginCount = 64 * kKiB;
+
+Status apply_to_table(OutcomeTable& table, bool is_receipt, std::string_view bytes) {
+  return is_receipt ? table.apply_receipt(bytes) : table.apply_change(bytes);
+}
+
+}  // namespace
+
+// --- Uncommitted changes ---
+
+void OutcomeKeeper::add_pending(std::string_view bytes, bool is_receipt) {
+  const PendingHeader header{context_.session->get_last_lsn() + 1,
+                             static_cast<std::uint32_t>(bytes.size()), is_receipt};
+  pending_.get_tail().append(reinterpret_cast<const char*>(&header), sizeof(header)).append(bytes);
+}
+
+[[gnu::always_inline]] inline std::size_t OutcomeKeeper::visit_pending(
+    Lsn max_lsn, absl::FunctionRef<void(const PendingHeader&, std::string_view)> visit) const {
+  std::size_t offset = 0;
+  while (offset < pending_.size()) {
+    const auto header = load_unaligned<PendingHeader>(pending_.data() + offset);
+    if (header.lsn > max_lsn) break;
+    visit(header, {pending_.data() + offset + sizeof(header), header.size_bytes});
+    offset += sizeof(header) + header.size_bytes;
+  }
+  return offset;
+}
+
+Lsn OutcomeKeeper::log_change(std::string_view record) {
+  add_pending(record, /*is_receipt=*/false);
+  context_.count_logged_bytes(record.size());
+  return context_.session->append(record);
+}
+
+void OutcomeKeeper::apply_committed(Lsn commit_lsn) {
+  pending_.remove_prefix(
+      visit_pending(commit_lsn, [this](const PendingHeader& header, std::string_view bytes) {
+        const Status status = apply_to_table(table_, header.is_receipt, bytes);
+        KEELKV_CHECK(status.has_value(), "LSN {}: {}", header.lsn, status.error().message);
+        if (!header.is_receipt) [[unlikely]] {
+          handle_committed_change(bytes, header.lsn);
+        }
+      }));
+}
+
+void OutcomeKeeper::handle_committed_change(std::string_view record, Lsn lsn) {
+  const OutcomeChangeBody change = decode_outcome_change(record).value();
+  if (const auto* fence = std::get_if<OriginFence>(&change)) {
+    const auto found = origins_.find(fence->origin_id);
+    if (found == origins_.end()) return;
+    Origin& origin = found->second;
+    if (origin.fence_lsn == lsn) origin.fence_lsn = 0;
+    if (origin.first_fence_lsn != lsn) return;
+    origin.first_fence_lsn = 0;
+    origin.entry = table_.find_origin(origin.id);
+    apply_table_entry(origin);
+    schedule_deletion(origin);
+  } else if (std::holds_alternative<OutcomeImport>(change)) {
+    --uncommitted_import_count_;
+    // The order of the hash map would make a simulation irreproducible.
+    table_.visit_origins([this](const OriginEntry& entry) {
+      if (const auto found = origins_.find(entry.id); found != origins_.end())
+        apply_table_entry(found->second);
+    });
+  } else if (std::holds_alternative<OriginExpiry>(change)) {
+    is_expiry_uncommitted_ = false;
+  }
+}
+
+void OutcomeKeeper::apply_table_entry(Origin& origin) {
+  if (origin.entry != nullptr) origin.max_floor = origin.entry->get_max_floor();
+  end_recorders(origin, get_highest_path(origin));
+}
+
+std::string OutcomeKeeper::encode_state() const {
+  if (pending_.empty()) return table_.is_empty() ? std::string() : table_.encode_state();
+  OutcomeTable table;
+  table.apply_change(table_.encode_state()).value();
+  visit_pending(std::numeric_limits<Lsn>::max(),
+                [&](const PendingHeader& header, std::string_view bytes) {
+                  apply_to_table(table, header.is_receipt, bytes).value();
+                });
+  return table.encode_state();
+}
+
+void OutcomeKeeper::end_term() {
+  std::vector<OriginId> ids;
+  for (const auto& [id, origin] : origins_) ids.push_back(id);
+  std::ranges::sort(ids);
+  for (const OriginId id : ids) end_recorders(origins_.at(id), std::nullopt);
+  origins_.clear();
+  pending_ = {};
+  acknowledged_origin_ids_.clear();
+  uncommitted_import_count_ = 0;
+  is_expiry_uncommitted_ = false;
+  next_expiry_time_ = MonotonicTime::min();
+}
+
+// --- Recorders ---
+
+OutcomeKeeper::Origin& OutcomeKeeper::add_recorder(OriginId id, OutcomeRecorder& recorder) {
+  Origin& origin = origins_[id];
+  origin.id = id;
+  origin.recorders.push_back(&recorder);
+  return origin;
+}
+
+void OutcomeKeeper::remove_recorder(Origin& origin, OutcomeRecorder& recorder) {
+  std::erase(origin.recorders, &recorder);
+  if (!origin.recorders.empty()) return;
+  origin.idle_since = context_.now;
+  if (!origin.fence) origins_.erase(OriginId{origin.id});
+}
+
+void OutcomeKeeper::end_recorders(Origin& origin, std::optional<Path> path) {
+  if (path && reach_injection_point("bug_accept_older_path")) return;
+  std::erase_if(origin.recorders, [&](OutcomeRecorder* recorder) {
+    if (path && recorder->get_path() >= *path) return false;
+    recorder->end_path(path);
+    return true;
+  });
+}
+
+Path OutcomeKeeper::get_highest_path(const Origin& origin) const {
+  const OriginEntry* const entry = table_.find_origin(origin.id);
+  return std::max(origin.fence.value_or(Path()), entry != nullptr ? entry->fence : Path());
+}
+
+void OutcomeKeeper::log_fence(Origin& origin, Path path, Stamp stamp) {
+  origin.fence_lsn = log_change(encode_outcome_change(OriginFence{origin.id, path, stamp}));
+  origin.fence_stamp = origin.last_stamp = stamp;
+  if (std::exchange(origin.fence, path) == path) return;
+  origin.first_fence_lsn = origin.fence_lsn;
+  origin.entry = nullptr;
+  origin.acknowledgement = {};
+  origin.logged_end_stamp = 0;
+  end_recorders(origin, path);
+}
+
+// An origin that never acknowledges must not shorten the receipts of the others.
+bool OutcomeKeeper::is_space_short(const Origin& origin) const {
+  const std::size_t max_bytes = context_.options.max_outcome_bytes;
+  return origin.entry->stored_replies.get_size_bytes() + pending_.size() > max_bytes / 4 ||
+         table_.get_reply_bytes() + pending_.size() > max_bytes / 4 * 3 ||
+         context_.session->get_status().space_level != SpaceLevel::kAvailable;
+}
+
+Stamp OutcomeKeeper::get_max_stamp(const Origin& origin) const {
+  constexpr Stamp kCenturyMicroseconds = std::chrono::microseconds(std::chrono::years(100)).count();
+  const auto now = static_cast<Stamp>(std::max<UnixMilliseconds>(context_.wall_time, 0)) * 1000;
+  return std::max(now, origin.max_floor) + kCenturyMicroseconds;
+}
+
+// --- Acknowledgements ---
+
+void OutcomeKeeper::schedule_deletion(Origin& origin) {
+  if (origin.deletion_due_time) return;
+  origin.deletion_due_time = context_.now + (1ms * static_cast<int>(kDeletionDelayMs.get()));
+  acknowledged_origin_ids_.push_back(origin.id);
+}
+
+void OutcomeKeeper::tick() {
+  if (context_.get_log_space_level() != SpaceLevel::kCritical && uncommitted_import_count_ == 0) {
+    std::erase_if(acknowledged_origin_ids_, [this](OriginId id) {
+      const auto found = origins_.find(id);
+      if (found == origins_.end() || !found->second.deletion_due_time) return true;
+      Origin& origin = found->second;
+      if (is_deletion_due(origin)) log_deletion(origin);
+      origin.has_new_receipt = false;
+      return !origin.deletion_due_time;
+    });
+  }
+  if (!is_expiry_uncommitted_) expire_origins();
+}
+
+bool OutcomeKeeper::is_deletion_due(const Origin& origin) const {
+  if (origin.entry == nullptr || origin.fence_lsn != 0) return false;
+  return origin.has_unlogged_abandonment() ||
+         (context_.now >= *origin.deletion_due_time && !origin.has_new_receipt) ||
+         origin.entry->stored_replies.get_size_bytes() >= origin.undeleted_bytes + kMinDeletedBytes;
+}
+
+void OutcomeKeeper::log_deletion(Origin& origin) {
+  const Acknowledgement& acknowledgement = origin.acknowledgement;
+  ReplyDeletion deletion{origin.entry->index, acknowledgement.end_stamp};
+  bool deletes_replies = false;
+  for (const Stamp stamp : list_stored_stamps(*origin.entry)) {
+    if (stamp >= acknowledgement.end_stamp) continue;
+    if (std::ranges::binary_search(acknowledgement.pending_stamps, stamp) &&
+        !reach_injection_point("bug_delete_pending_replies")) {
+      deletion.kept_stamps.push_back(stamp);
+    } else {
+      deletes_replies = true;
+    }
+  }
+  origin.deletion_due_time.reset();
+  origin.undeleted_bytes = deletes_replies ? 0 : origin.entry->stored_replies.get_size_bytes();
+  if (!deletes_replies) return;
+  std::ranges::sort(deletion.kept_stamps);
+  if (origin.has_unlogged_abandonment())
+    deletion.abandoned_path = origin.logged_abandoned_path = origin.get_abandoned_path();
+  log_change(encode_outcome_change(std::move(deletion)));
+}
+
+// The result includes the stamps of uncommitted receipts. Precondition: no import is uncommitted.
+std::vector<Stamp> OutcomeKeeper::list_stored_stamps(const OriginEntry& entry) const {
+  std::vector<Stamp> stamps;
+  entry.stored_replies.visit_replies(
+      [&](const ReplyHeader& header, std::string_view) { stamps.push_back(header.stamp); });
+  Stamp last_stamp = entry.last_stamp;
+  visit_pending(std::numeric_limits<Lsn>::max(),
+                [&](const PendingHeader& pending, std::string_view bytes) {
+                  OriginReceiptReader reader(bytes);
+                  if (!pending.is_receipt || reader.read_origin_index() != entry.index) return;
+                  reader.read_end_stamp(last_stamp);
+                  for (ReplyHeader header; !reader.is_at_end(); stamps.push_back(header.stamp))
+                    reader.read_reply(header, last_stamp);
+                });
+  return stamps;
+}
+
+// --- Expiry ---
+
+void OutcomeKeeper::expire_origins() {
+  const bool is_full = table_.get_reply_bytes() > context_.options.max_outcome_bytes;
+  const Duration timeout = context_.options.origin_timeout;
+  if (!is_full && context_.now < next_expiry_time_) return;
+  next_expiry_time_ = context_.now + std::min<Duration>(timeout / 4, 10s);
+
+  std::vector<std::pair<MonotonicTime, OriginId>> idle_origins;
+  const OriginEntry* largest = nullptr;
+  table_.visit_origins([&](const OriginEntry& entry) {
+    const Origin& origin =
+        origins_.try_emplace(entry.id, Origin{.id = entry.id, .idle_since = context_.now})
+            .first->second;
+    if (origin.recorders.empty()) idle_origins.emplace_back(origin.idle_since, entry.id);
+    if (largest == nullptr ||
+        entry.stored_replies.get_size_bytes() > largest->stored_replies.get_size_bytes()) {
+      largest = &entry;
+    }
+  });
+  std::ranges::sort(idle_origins);
+  OriginExpiry expiry;
+  for (const auto& [idle_since, id] : idle_origins) {
+    const std::size_t remaining_count = idle_origins.size() - expiry.origin_ids.size();
+    if (context_.now - idle_since < timeout && remaining_count <= kMaxIdleOriginCount) break;
+    expiry.origin_ids.push_back(id);
+  }
+  if (is_full && expiry.origin_ids.empty()) {
+    log_warning("shard {}: forgetting origin {:016x}, which has not acknowledged {} bytes",
+                context_.get_id(), largest->id, largest->stored_replies.get_size_bytes());
+    expiry.origin_ids.push_back(largest->id);
+  }
+  if (expiry.origin_ids.empty()) return;
+  reach_injection_point("shard_origin_expired");
+  for (const OriginId id : expiry.origin_ids) {
+    end_recorders(origins_.at(id), std::nullopt);
+    origins_.erase(id);
+  }
+  is_expiry_uncommitted_ = true;
+  log_change(encode_outcome_change(std::move(expiry)));
+}
+
+}  // namespace keelkv::shard
