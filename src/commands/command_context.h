@@ -13,6 +13,8 @@ class Transaction;
 
 namespace keelkv::commands {
 
+struct SlotScope;
+
 inline constexpr std::string_view kMigratingError =
     "MIGRATING The cluster accepts no writes until its live migration or restore has ended";
 
@@ -26,6 +28,8 @@ struct CommandContext {
   bool is_script_call = false;
   // The source of a live migration has executed the command, and it must have the same result here.
   bool is_replicated = false;
+  // This is set if an endpoint executes a command without keys on some of the slots.
+  SlotScope* scope = nullptr;
 
   void notify_event(EventClass event_class, std::string_view event, std::string_view key) const {
     if ((environment.get_settings().enabled_event_classes & event_class) != 0) [[unlikely]] {

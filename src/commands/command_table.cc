@@ -47,6 +47,7 @@ std::vector<CommandSpec> collect_family_commands() {
            get_string_commands(),
            get_function_commands(),
            get_script_commands(),
+           get_scope_commands(),
            get_introspection_commands(),
        }) {
     commands.insert(commands.end(), family.begin(), family.end());

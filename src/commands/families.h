@@ -32,6 +32,7 @@ std::span<const CommandSpec> get_stream_read_commands();
 std::span<const CommandSpec> get_string_commands();
 std::span<const CommandSpec> get_function_commands();
 std::span<const CommandSpec> get_script_commands();
+std::span<const CommandSpec> get_scope_commands();
 std::span<const CommandSpec> get_introspection_commands();
 
 }  // namespace keelkv::commands

@@ -13,7 +13,9 @@
 #include "commands/script_engine.h"
 #include "commands/scripting/script_header.h"
 #include "commands/scripting/stored_code.h"
+#include "commands/slot_scope.h"
 #include "rdb/dump_payload.h"
+#include "store/keyspace_reader.h"
 
 namespace keelkv::commands {
 namespace {
@@ -43,45 +45,100 @@ void execute_fcall(CommandContext& context) {
   engine.run_function(context, *library, function->second, invocation);
 }
 
-void report_library_change(CommandContext& context) {
-  context.environment.use_session([](Environment& session) { session.report_library_change(); });
-}
-
-// Returns the library's name.
-std::string_view load_library(CommandContext& context, std::string_view source, bool may_replace) {
-  store::Transaction& transaction = context.transaction;
-  const std::string_view name = scripting::parse_library_name(source);
-  if (!may_replace && scripting::is_library_name_taken(transaction, name, source)) {
-    throw_error("ERR Library '{}' already exists", name);
+// Makes the changes of one command. For an endpoint, it gives them the time that all shards use.
+class LibraryEditor {
+ public:
+  explicit LibraryEditor(CommandContext& context) : context_(context) {
+    if (context.scope == nullptr) return;
+    context.add_work(store::KeyspaceReader(transaction_).count_metadata_keys());
+    is_repeated_ = context.scope->value != 0;
+    time_ms_ = is_repeated_ ? context.scope->value : scripting::choose_change_time(transaction_);
   }
-  const FunctionLibrary& library =
-      context.environment.get_script_engine().compile_library(context.environment, source);
-  for (const auto& [function_name, function] : library.functions) {
-    const auto stored = scripting::find_stored_function(transaction, function_name);
-    if (stored && stored->library_name != name) {
-      throw_error("ERR Function {} already exists", function.name);
+
+  // Returns whether the first shard has accepted the command, so that it must replace what is here.
+  bool is_repeated() const { return is_repeated_; }
+
+  // Returns the library's name.
+  std::string_view load_library(std::string_view source, bool may_replace) {
+    const std::string_view name = scripting::parse_library_name(source);
+    if (is_superseded(name)) return name;
+    if (!may_replace && !is_repeated_ && is_name_taken(name, source))
+      throw_error("ERR Library '{}' already exists", name);
+    const FunctionLibrary& library =
+        context_.environment.get_script_engine().compile_library(context_.environment, source);
+    for (const auto& [function_name, function] : library.functions) {
+      const auto stored = scripting::find_stored_function(transaction_, function_name);
+      if (stored && stored->library_name != name) {
+        throw_error("ERR Function {} already exists", function.name);
+      }
     }
+    scripting::delete_stored_library(transaction_, name);
+    scripting::store_library(transaction_, name, source, library);
+    if (time_ms_) scripting::set_change_time(transaction_, name, *time_ms_);
+    return name;
   }
-  scripting::delete_stored_library(transaction, name);
-  scripting::store_library(transaction, name, source, library);
-  report_library_change(context);
-  return name;
-}
 
+  // Returns whether the library existed.
+  bool delete_library(std::string_view name) {
+    if (!time_ms_) return scripting::delete_stored_library(transaction_, name);
+    if (is_superseded(name)) return false;
+    const bool is_stored = scripting::find_stored_library(transaction_, name).has_value();
+    scripting::delete_stored_library(transaction_, name);
+    scripting::set_change_time(transaction_, name, *time_ms_);
+    return is_stored;
+  }
+
+  void delete_all_libraries() {
+    time_ms_ ? scripting::delete_libraries_before(transaction_, *time_ms_)
+             : scripting::delete_stored_libraries(transaction_);
+  }
+
+  // Call this once the command can no longer be undone.
+  void report_change() {
+    if (time_ms_) context_.scope->value = *time_ms_;
+    context_.environment.use_session([](Environment& session) { session.report_library_change(); });
+  }
+
+ private:
+  bool is_superseded(std::string_view name) const {
+    return is_repeated_ && scripting::has_later_change(transaction_, name, *time_ms_);
+  }
+
+  bool is_name_taken(std::string_view name, std::string_view source) const {
+    return time_ms_ ? scripting::find_stored_library(transaction_, name).has_value()
+                    : scripting::is_library_name_taken(transaction_, name, source);
+  }
+
+  CommandContext& context_;
+  store::Transaction& transaction_ = context_.transaction;
+  std::optional<UnixMilliseconds> time_ms_;
+  bool is_repeated_ = false;
+};
+
+// An interrupted command may have reached only the first shard. So an endpoint passes on a load of
+// the same source, and any deletion, although the client gets an error.
 void execute_function_load(CommandContext& context) {
   const Arguments options = context.arguments.subspan(2, context.arguments.size() - 3);
   for (const std::string_view option : options) {
     if (!is_keyword(option, "replace")) throw_error("ERR Unknown option given: {}", option);
   }
-  context.reply.write_bulk_string(
-      load_library(context, context.arguments.back(), !options.empty()));
+  const std::string_view source = context.arguments.back();
+  LibraryEditor editor(context);
+  const bool is_duplicate =
+      context.scope != nullptr && !editor.is_repeated() && options.empty() &&
+      scripting::find_stored_library(context.transaction, scripting::parse_library_name(source)) ==
+          source;
+  const std::string_view name = editor.load_library(source, !options.empty() || is_duplicate);
+  editor.report_change();
+  if (is_duplicate) throw_error("ERR Library '{}' already exists", name);
+  context.reply.write_bulk_string(name);
 }
 
 void execute_function_delete(CommandContext& context) {
-  if (!scripting::delete_stored_library(context.transaction, context.arguments[2])) {
-    throw_error("ERR Library not found");
-  }
-  report_library_change(context);
+  LibraryEditor editor(context);
+  const bool is_deleted = editor.delete_library(context.arguments[2]);
+  if (is_deleted || context.scope != nullptr) editor.report_change();
+  if (!is_deleted && !editor.is_repeated()) throw_error("ERR Library not found");
   context.reply.write_ok();
 }
 
@@ -89,8 +146,9 @@ void execute_function_flush(CommandContext& context) {
   ArgumentReader reader(context.arguments, 2);
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   if (reader.has_next()) throw_error("ERR FUNCTION FLUSH only supports SYNC|ASYNC option");
-  scripting::delete_stored_libraries(context.transaction);
-  report_library_change(context);
+  LibraryEditor editor(context);
+  editor.delete_all_libraries();
+  editor.report_change();
   context.reply.write_ok();
 }
 
@@ -125,16 +183,17 @@ void execute_function_restore(CommandContext& context) {
   store::Transaction& transaction = context.transaction;
   const store::Transaction::Savepoint savepoint = transaction.get_savepoint();
   absl::Cleanup undo_changes = [&] { transaction.roll_back(savepoint); };
-  if (is_keyword(policy, "flush")) scripting::delete_stored_libraries(transaction);
+  LibraryEditor editor(context);
+  if (is_keyword(policy, "flush")) editor.delete_all_libraries();
   // All replaced libraries go first, because a function may move from one to another.
-  if (is_keyword(policy, "replace")) {
+  if (is_keyword(policy, "replace") || editor.is_repeated()) {
     for (const std::string& source : sources) {
-      scripting::delete_stored_library(transaction, scripting::parse_library_name(source));
+      editor.delete_library(scripting::parse_library_name(source));
     }
   }
-  for (const std::string& source : sources) load_library(context, source, false);
+  for (const std::string& source : sources) editor.load_library(source, false);
   std::move(undo_changes).Cancel();
-  report_library_change(context);
+  editor.report_change();
   context.reply.write_ok();
 }
 

@@ -11,6 +11,7 @@
 #include "commands/key_count.h"
 #include "commands/scan.h"
 #include "commands/shard_counters.h"
+#include "commands/slot_scope.h"
 #include "commands/source_time.h"
 #include "store/compression/memory_report.h"
 #include "store/keyspace_reader.h"
@@ -23,6 +24,10 @@ namespace keelkv::commands {
 namespace {
 
 constexpr std::size_t kKeysBatchSize = 1024;
+// A scoped KEYS ends with the slot in which it passes this, so that it stays on the worker.
+constexpr std::size_t kMaxScopedKeyCount = 4096;
+constexpr std::uint64_t kStoreCursorCount = std::uint64_t{1} << store::kScanCursorBits;
+constexpr SlotRange kAllSlots{0, kSlotCount - 1};
 
 void execute_del(CommandContext& context) {
   std::size_t deleted_count = 0;
@@ -125,23 +130,30 @@ void execute_swapdb(CommandContext& /*context*/) {
   throw_error("ERR SWAPDB is not allowed in cluster mode");
 }
 
-// Writes the matching keys of one scan step, adds their number to `key_count` and returns the next
+struct ScanCounts {
+  std::size_t examined_count = 0;
+  std::size_t written_count = 0;
+};
+
+// Writes the matching keys of one scan step in `range`, adds to `counts` and returns the next
 // cursor.
-std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
-                                 const ScanOptions& options, std::size_t& key_count) {
-  std::vector<store::ScannedKey> keys;
-  if (options.count > kKeysBatchSize) {
-    context.add_work(std::min<std::size_t>(
-        options.count, store::KeyspaceReader(context.transaction).count_keys()));
+std::uint64_t write_scanned_keys(CommandContext& context, SlotRange range, std::uint64_t cursor,
+                                 const ScanOptions& options, ScanCounts& counts) {
+  if (const auto slot = options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt) {
+    range = {std::max(range.first, *slot), std::min(range.last, *slot)};
+    if (range.first > range.last || store::get_cursor_slot(cursor) > range.last) return 0;
   }
-  cursor = store::KeyspaceReader(context.transaction)
-               .scan_keys(cursor, options.count, keys,
-                          options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt);
+  store::KeyspaceReader keyspace(context.transaction);
+  std::vector<store::ScannedKey> keys;
+  if (options.count > kKeysBatchSize)
+    context.add_work(std::min<std::size_t>(options.count, keyspace.count_keys()));
+  cursor = keyspace.scan_range(range, cursor, options.count, keys);
+  counts.examined_count += keys.size();
   for (const store::ScannedKey& key : keys) {
     context.add_work(2);
     if (options.type.value_or(key.type) == key.type && options.matches_pattern(context, key.name)) {
       context.reply.write_bulk_string(key.name);
-      ++key_count;
+      ++counts.written_count;
     }
   }
   return cursor;
@@ -150,29 +162,57 @@ std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
 // A script or transaction that has already written is no reader of every shard, and must not fail
 // halfway.
 void begin_keyspace_read(const CommandContext& context) {
-  if (context.transaction.get_effects_bytes() == 0) check_keyspace_read(context.transaction);
+  if (context.transaction.get_effects_bytes() == 0 && context.scope == nullptr)
+    check_keyspace_read(context.transaction);
 }
 
 // A scan that passed an incomplete slot would miss keys that the source has had throughout.
-void check_scanned_slots(const CommandContext& context, std::uint64_t cursor,
+void check_scanned_slots(const CommandContext& context, SlotRange range, std::uint64_t cursor,
                          std::uint64_t next_cursor, const ScanOptions& options) {
   if (!context.transaction.is_migrating()) return;
   const SlotSet slots =
       store::KeyspaceReader(context.transaction).get_scanned_slots(cursor, next_cursor);
   const std::optional<Slot> pattern_slot =
       options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+  for (Slot slot = range.first; slot <= range.last; ++slot) {
     if (slots[slot] && pattern_slot.value_or(slot) == slot &&
         is_slot_incomplete(context.transaction, slot))
       throw_error("{}", kIncompleteSlotError);
   }
 }
 
+// Writes the reply of SCAN for a cursor of the store. It adds `cursor_base` to the next cursor,
+// unless that is 0. Returns the number of keys that it has examined.
+std::size_t write_scan_page(CommandContext& context, SlotRange range, std::uint64_t cursor,
+                            std::uint64_t cursor_base, const ScanOptions& options) {
+  const std::size_t position = context.reply.get_position();
+  ScanCounts counts;
+  const std::uint64_t next_cursor = write_scanned_keys(context, range, cursor, options, counts);
+  check_scanned_slots(context, range, cursor, next_cursor, options);
+  insert_scan_header(context.reply, position, next_cursor == 0 ? 0 : cursor_base + next_cursor,
+                     counts.written_count);
+  return counts.examined_count;
+}
+
+// Covers the first range. A position of another hash seed starts its slot again.
+void execute_scoped_scan(CommandContext& context) {
+  SlotScope& scope = *context.scope;
+  scope.ranges.resize(1);
+  const std::uint64_t cursor = parse_scan_cursor(context.arguments[1]);
+  const std::uint64_t cursor_base = is_hash_seed_replaced ? kStoreCursorCount : 0;
+  const bool is_continued = cursor - cursor_base < kStoreCursorCount &&
+                            store::get_cursor_slot(cursor - cursor_base) == scope.ranges[0].first;
+  scope.value = write_scan_page(
+      context, scope.ranges[0],
+      is_continued ? cursor - cursor_base : store::get_first_cursor(scope.ranges[0].first),
+      cursor_base, parse_scan_options(context.arguments.subspan(2), ValueType::kNone));
+}
+
 // The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
 // after one could miss the keys that moved. A replaced hash seed adds a constant to that count.
 void execute_scan(CommandContext& context) {
+  if (context.scope != nullptr) return execute_scoped_scan(context);
   require_verified_slots(context);
-  constexpr std::uint64_t kStoreCursorCount = std::uint64_t{1} << store::kScanCursorBits;
   constexpr std::uint64_t kGenerationCount = kScanCursorLimit / kStoreCursorCount;
   const std::uint64_t cursor = parse_scan_cursor(context.arguments[1]);
   const ScanOptions options = parse_scan_options(context.arguments.subspan(2), ValueType::kNone);
@@ -194,13 +234,8 @@ void execute_scan(CommandContext& context) {
       !reach_injection_point("bug_continue_scan_after_slot_change")) {
     throw_error("ERR invalid cursor: it belongs to another shard; scan every shard again");
   }
-  const std::size_t position = context.reply.get_position();
-  std::size_t key_count = 0;
-  std::uint64_t next_cursor =
-      write_scanned_keys(context, cursor % kStoreCursorCount, options, key_count);
-  check_scanned_slots(context, cursor % kStoreCursorCount, next_cursor, options);
-  if (next_cursor != 0) next_cursor += generation * kStoreCursorCount;
-  insert_scan_header(context.reply, position, next_cursor, key_count);
+  write_scan_page(context, kAllSlots, cursor % kStoreCursorCount, generation * kStoreCursorCount,
+                  options);
 }
 
 void execute_keys(CommandContext& context) {
@@ -208,12 +243,20 @@ void execute_keys(CommandContext& context) {
   begin_keyspace_read(context);
   const ScanOptions options{.count = kKeysBatchSize, .pattern = context.arguments[1]};
   const std::size_t position = context.reply.get_position();
-  std::size_t key_count = 0;
-  std::uint64_t cursor = 0;
-  do {
-    cursor = write_scanned_keys(context, cursor, options, key_count);
-  } while (cursor != 0);
-  context.reply.insert_array_header(position, key_count);
+  std::vector<SlotRange> all_slots{kAllSlots};
+  std::vector<SlotRange>& ranges = context.scope != nullptr ? context.scope->ranges : all_slots;
+  const std::size_t max_count = context.scope != nullptr ? kMaxScopedKeyCount : SIZE_MAX;
+  ScanCounts counts;
+  std::size_t range_count = 0;
+  while (range_count < ranges.size() && counts.examined_count < max_count) {
+    SlotRange& range = ranges[range_count++];
+    for (std::uint64_t cursor = 0;
+         (cursor = write_scanned_keys(context, range, cursor, options, counts)) != 0;) {
+      if (counts.examined_count >= max_count) range.last = store::get_cursor_slot(cursor);
+    }
+  }
+  ranges.resize(range_count);
+  context.reply.insert_array_header(position, counts.written_count);
 }
 
 void execute_randomkey(CommandContext& context) {
@@ -224,7 +267,17 @@ void execute_randomkey(CommandContext& context) {
 
 void execute_dbsize(CommandContext& context) {
   begin_keyspace_read(context);
-  context.reply.write_integer(count_live_keys(context, std::nullopt));
+  if (context.scope == nullptr ||
+      make_slot_set(context.scope->ranges) ==
+          store::KeyspaceReader(context.transaction).get_served_slots()) {
+    return context.reply.write_integer(count_live_keys(context, std::nullopt));
+  }
+  std::uint64_t key_count = 0;
+  for (const SlotRange range : context.scope->ranges) {
+    for (Slot slot = range.first; slot <= range.last && !context.transaction.must_wait(); ++slot)
+      key_count += count_live_keys(context, slot);
+  }
+  context.reply.write_integer(key_count);
 }
 
 // An attempt that has to wait is undone, and repeated later.
@@ -237,14 +290,22 @@ void execute_flushall(CommandContext& context) {
   ArgumentReader reader(context.arguments, 1);
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   reader.expect_end();
-  context.transaction.delete_all_keys();
+  if (context.scope != nullptr) {
+    for (const SlotRange range : context.scope->ranges) context.transaction.delete_keys(range);
+  } else {
+    context.transaction.delete_all_keys();
+    count_shard_event(context.transaction, ShardEvent::kKeyFlush);
+  }
   log_flush(context, "FLUSHALL");
-  count_shard_event(context.transaction, ShardEvent::kKeyFlush);
   context.reply.write_ok();
 }
 
 void execute_flushtokens(CommandContext& context) {
-  context.transaction.delete_all_tokens();
+  if (context.scope != nullptr) {
+    for (const SlotRange range : context.scope->ranges) context.transaction.delete_tokens(range);
+  } else {
+    context.transaction.delete_all_tokens();
+  }
   log_flush(context, "FLUSHTOKENS");
   context.reply.write_ok();
 }

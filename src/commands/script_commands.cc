@@ -8,6 +8,7 @@
 #include "commands/log_space.h"
 #include "commands/script_engine.h"
 #include "commands/scripting/stored_code.h"
+#include "commands/slot_scope.h"
 #include "commands/work_costs.h"
 #include "store/keyspace_reader.h"
 
@@ -35,22 +36,25 @@ const CompiledScript* find_script(CommandContext& context, std::string_view argu
   return script != nullptr ? script : &engine.compile_script(context.environment, *source);
 }
 
+void keep_evaluated_script(CommandContext& context, CompiledScript& script, bool is_read_only) {
+  if (scripting::find_stored_script(context.transaction, script.sha)) return;
+  if (is_read_only || context.transaction.is_read_only() ||
+      context.environment.is_memory_limit_reached() ||
+      context.environment.get_log_space_level() != SpaceLevel::kAvailable) {
+    script.is_local = true;
+    return;
+  }
+  const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
+  scripting::store_evaluated_script(context.transaction, script);
+  context.transaction.mark_incidental(savepoint);
+}
+
 template <bool kIsReadOnly>
 void execute_eval(CommandContext& context) {
   const auto invocation = ScriptEngine::parse_invocation(context.arguments, kIsReadOnly);
   ScriptEngine& engine = context.environment.get_script_engine();
   CompiledScript& script = engine.compile_script(context.environment, context.arguments[1]);
-  if (!scripting::find_stored_script(context.transaction, script.sha)) {
-    if (kIsReadOnly || context.transaction.is_read_only() ||
-        context.environment.is_memory_limit_reached() ||
-        context.environment.get_log_space_level() != SpaceLevel::kAvailable) {
-      script.is_local = true;
-    } else {
-      const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
-      scripting::store_evaluated_script(context.transaction, script);
-      context.transaction.mark_incidental(savepoint);
-    }
-  }
+  keep_evaluated_script(context, script, kIsReadOnly);
   engine.run_script(context, script, invocation);
 }
 
@@ -82,6 +86,8 @@ void execute_script_load(CommandContext& context) {
       context.environment, context.arguments[2]);
   if (context.transaction.is_read_only()) {
     script.is_local = true;
+  } else if (context.scope != nullptr && context.scope->value != 0) {
+    keep_evaluated_script(context, script, /*is_read_only=*/false);
   } else {
     if (!scripting::find_stored_script(context.transaction, script.sha))
       check_space_for_script(context);

@@ -25,11 +25,12 @@ ShardCounter read_shard_counter(store::Transaction& transaction, ShardEvent even
   return {reader.read_varint(), static_cast<UnixMilliseconds>(reader.read_varint())};
 }
 
-void count_shard_event(store::Transaction& transaction, ShardEvent event) {
+void count_shard_event(store::Transaction& transaction, ShardEvent event,
+                       std::optional<UnixMilliseconds> time_ms) {
   std::string value;
   ByteWriter writer(value);
   writer.write_varint(read_shard_counter(transaction, event).count + 1);
-  writer.write_varint(transaction.get_now_ms());
+  writer.write_varint(time_ms.value_or(transaction.get_now_ms()));
   store::Key key = open_counter(transaction, event);
   transaction.set_string(key, value);
 }

@@ -29,7 +29,9 @@ struct ShardCounter {
 };
 
 ShardCounter read_shard_counter(store::Transaction& transaction, ShardEvent event);
-void count_shard_event(store::Transaction& transaction, ShardEvent event);
+// `time_ms` replaces the time of the transaction.
+void count_shard_event(store::Transaction& transaction, ShardEvent event,
+                       std::optional<UnixMilliseconds> time_ms = std::nullopt);
 void reset_shard_counter(store::Transaction& transaction, ShardEvent event);
 
 // Returns whether a command that ran at `time_ms` may still be on its way to other shards.

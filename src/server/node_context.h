@@ -50,6 +50,8 @@ struct NodeContext {
 
   MonotonicTime start_time = MonotonicClock::now();
   std::string run_id = generate_random_hex(40);
+  // See endpoint/client_ids.h. With the IDs of the sessions, it stays below 2^53.
+  std::uint64_t client_id_base = generate_random_integer() >> 12;
   log::LeaseTable* lease_table = nullptr;
   log::WitnessStore* witness_store = nullptr;
   io::ReservationClient* reservations = nullptr;

@@ -172,20 +172,20 @@ void KeyWriter::clear_tables(TableId first, TableId last) {
 
 void KeyWriter::delete_all_keys() {
   for (const SlotRange& range : make_slot_ranges(state_.keyspace.get_served_slots())) {
-    clear_tables(range.first, range.last);
+    delete_keys(range);
   }
 }
 
 void KeyWriter::delete_all_tokens() {
   for (const SlotRange& range : make_slot_ranges(state_.keyspace.get_served_slots())) {
-    clear_tables(kFirstTokenTable + range.first, kFirstTokenTable + range.last);
+    delete_tokens(range);
   }
 }
 
 void KeyWriter::delete_slots(SlotRange slots) {
   KEELKV_CHECK(slots.last < kSlotCount, "last slot is {}", slots.last);
-  clear_tables(slots.first, slots.last);
-  clear_tables(kFirstTokenTable + slots.first, kFirstTokenTable + slots.last);
+  delete_keys(slots);
+  delete_tokens(slots);
 }
 
 void KeyWriter::create_value(Key& key, ValueType type, std::size_t expected_size) {

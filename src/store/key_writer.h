@@ -41,6 +41,10 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   // Memory is freed in the background.
   void delete_all_keys();
   void delete_all_tokens();
+  void delete_keys(SlotRange slots) { clear_tables(slots.first, slots.last); }
+  void delete_tokens(SlotRange slots) {
+    clear_tables(kFirstTokenTable + slots.first, kFirstTokenTable + slots.last);
+  }
   // Deletes the keys and the tokens of `slots`.
   void delete_slots(SlotRange slots);
 

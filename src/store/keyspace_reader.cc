@@ -1,7 +1,5 @@
 #include "store/keyspace_reader.h"
 
-#include <bit>
-
 #include "store/compression/memory_report.h"
 #include "store/database_state.h"
 #include "store/digest.h"
@@ -16,8 +14,6 @@ constexpr std::size_t kMaxExaminedCellCount = 256 * 1024;
 // A sweep that takes longer is held up by writes. The count then examines the remaining keys.
 constexpr std::int64_t kMaxSweepWaitMs = 4000;
 
-// A scan cursor is a slot and the leading bits of a position in its table.
-constexpr int kCursorPositionBits = kScanCursorBits - std::countr_zero(kSlotCount);
 constexpr int kUnusedPositionBits = 64 - kCursorPositionBits;
 
 std::uint64_t make_cursor(std::size_t slot, std::uint64_t position) {
@@ -35,6 +31,13 @@ std::optional<std::uint64_t> scan_table(const KeyTable& keys, std::uint64_t posi
 }
 
 }  // namespace
+
+KeyspaceReader::UncountedReads::UncountedReads(KeyspaceReader& reader)
+    : read_count_(reader.state_.keyspace_read_count) {}
+
+const SlotSet& KeyspaceReader::get_served_slots() const {
+  return state_.keyspace.get_served_slots();
+}
 
 void KeyspaceReader::wait_for_logged_expiry() {
   Keyspace& keyspace = state_.keyspace;
@@ -144,10 +147,15 @@ std::size_t KeyspaceReader::count_metadata_keys() const {
 
 std::uint64_t KeyspaceReader::scan_keys(std::uint64_t cursor, std::size_t count,
                                         std::vector<ScannedKey>& keys, std::optional<Slot> slot) {
+  return scan_range({slot.value_or(0), slot.value_or(kSlotCount - 1)}, cursor, count, keys);
+}
+
+std::uint64_t KeyspaceReader::scan_range(SlotRange range, std::uint64_t cursor, std::size_t count,
+                                         std::vector<ScannedKey>& keys) {
   transaction_.depend_on_all_writes();
   ++state_.keyspace_read_count;
-  const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
-  cursor = std::max(cursor, make_cursor(slot.value_or(0), 0));
+  const std::size_t end_slot = range.last + 1U;
+  cursor = std::max(cursor, make_cursor(range.first, 0));
   const std::size_t first_slot = cursor >> kCursorPositionBits;
   std::vector<Entry*> entries;
   entries.reserve(std::min(count, kMaxReservedScanCount));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "store/transaction.h"
 
 namespace keelkv::store {
@@ -9,6 +11,12 @@ class MemoryReport;
 // The cursors of KeyspaceReader::scan_keys() are below 2 to this power.
 inline constexpr int kScanCursorBits = 38;
 
+// A scan cursor is a slot and the leading bits of a position in its table.
+inline constexpr int kCursorPositionBits = kScanCursorBits - std::countr_zero(kSlotCount);
+
+inline std::size_t get_cursor_slot(std::uint64_t cursor) { return cursor >> kCursorPositionBits; }
+inline std::uint64_t get_first_cursor(std::size_t slot) { return slot << kCursorPositionBits; }
+
 struct ScannedKey {
   std::string_view name;
   ValueType type = ValueType::kNone;
@@ -17,7 +25,23 @@ struct ScannedKey {
 // Counts and scans keys for a transaction, which then depends on every uncommitted write.
 class KeyspaceReader {
  public:
+  // While this exists, reads do not add to DatabaseStatistics::keyspace_read_count, so they delay
+  // no slot move.
+  class UncountedReads {
+   public:
+    explicit UncountedReads(KeyspaceReader& reader);
+    UncountedReads(const UncountedReads&) = delete;
+    UncountedReads& operator=(const UncountedReads&) = delete;
+    ~UncountedReads() { read_count_ = initial_count_; }
+
+   private:
+    std::uint64_t& read_count_;
+    const std::uint64_t initial_count_ = read_count_;
+  };
+
   explicit KeyspaceReader(Transaction& transaction) : transaction_(transaction) {}
+
+  const SlotSet& get_served_slots() const;
 
   // Both include expired keys that have not been deleted yet.
   std::uint64_t count_keys();
@@ -35,6 +59,9 @@ class KeyspaceReader {
   // slot. The names stay valid until the transaction finishes.
   std::uint64_t scan_keys(std::uint64_t cursor, std::size_t count, std::vector<ScannedKey>& keys,
                           std::optional<Slot> slot = std::nullopt);
+  // Works like scan_keys(), for the served slots of `range`.
+  std::uint64_t scan_range(SlotRange range, std::uint64_t cursor, std::size_t count,
+                           std::vector<ScannedKey>& keys);
   // Returns whether the shard serves the slot of `cursor`, as it does for each that it has
   // returned.
   bool serves_scan_cursor(std::uint64_t cursor) const;

@@ -296,6 +296,41 @@ void delete_stored_libraries(Transaction& transaction) {
   count_shard_event(transaction, ShardEvent::kLibraryFlush);
 }
 
+UnixMilliseconds choose_change_time(Transaction& transaction) {
+  UnixMilliseconds time_ms =
+      read_shard_counter(transaction, ShardEvent::kLibraryFlush).last_time_ms;
+  for (const std::string& name : list_suffixes(transaction, kVersionPrefix))
+    time_ms = std::max(time_ms, read_version(transaction, name).change_time_ms);
+  return std::max(time_ms + 1, transaction.get_now_ms());
+}
+
+bool has_later_change(Transaction& transaction, std::string_view name, UnixMilliseconds time_ms) {
+  return read_version(transaction, name).change_time_ms > time_ms ||
+         read_shard_counter(transaction, ShardEvent::kLibraryFlush).last_time_ms > time_ms;
+}
+
+void set_change_time(Transaction& transaction, std::string_view name, UnixMilliseconds time_ms) {
+  write_version(transaction, name, {time_ms});
+}
+
+void delete_libraries_before(Transaction& transaction, UnixMilliseconds time_ms) {
+  const auto is_kept = [&](std::string_view name) {
+    return read_version(transaction, name).change_time_ms > time_ms;
+  };
+  for (const std::string& name : list_suffixes(transaction, kFunctionPrefix)) {
+    if (!is_kept(find_stored_function(transaction, name)->library_name))
+      delete_metadata(transaction, kFunctionPrefix, name);
+  }
+  for (const std::string_view prefix : {kLibraryPrefix, kVersionPrefix}) {
+    for (const std::string& name : list_suffixes(transaction, prefix)) {
+      if (!is_kept(name)) delete_metadata(transaction, prefix, name);
+    }
+  }
+  count_shard_event(
+      transaction, ShardEvent::kLibraryFlush,
+      std::max(time_ms, read_shard_counter(transaction, ShardEvent::kLibraryFlush).last_time_ms));
+}
+
 void reset_code(Transaction& transaction) {
   erase_scripts(transaction);
   erase_libraries(transaction);

@@ -63,6 +63,20 @@ bool is_library_name_taken(store::Transaction& transaction, std::string_view nam
 bool delete_stored_library(store::Transaction& transaction, std::string_view name);
 void delete_stored_libraries(store::Transaction& transaction);
 
+// --- Changes through an endpoint ---
+//
+// One shard gives each change its time, and the others apply it unless they have a later one. So
+// all end with the same libraries, in whichever order the changes arrive.
+
+// The result is later than every change of libraries that the shard knows.
+UnixMilliseconds choose_change_time(store::Transaction& transaction);
+bool has_later_change(store::Transaction& transaction, std::string_view name,
+                      UnixMilliseconds time_ms);
+// Call this after the library has been stored or deleted.
+void set_change_time(store::Transaction& transaction, std::string_view name,
+                     UnixMilliseconds time_ms);
+void delete_libraries_before(store::Transaction& transaction, UnixMilliseconds time_ms);
+
 // --- Slot moves ---
 
 struct ExportedLibrary {

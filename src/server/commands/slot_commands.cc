@@ -5,6 +5,7 @@
 #include "base/slot_tags.h"
 #include "commands/key_count.h"
 #include "commands/scan.h"
+#include "commands/slot_scope.h"
 #include "server/commands/session_commands.h"
 #include "store/keyspace_reader.h"
 #include "store/types/key_hash.h"
@@ -127,7 +128,8 @@ void execute_slot_stats(CommandContext& context) {
     throw_syntax_error();
   }
 
-  const SlotSet served_slots = get_served_slots(context);
+  const SlotSet served_slots =
+      context.scope != nullptr ? make_slot_set(context.scope->ranges) : get_served_slots(context);
   std::vector<std::pair<Slot, std::int64_t>> counts;
   for (Slot slot = range.first; slot <= range.last && !context.transaction.must_wait(); ++slot) {
     if (served_slots[slot]) counts.emplace_back(slot, count_live_keys(context, slot));

@@ -1,4 +1,5 @@
 // The path of one request through a ClientConnection: its checks, its channel and its reply.
+#include "commands/slot_scope.h"
 #include "server/connection/client_connection.h"
 #include "server/forwarding/gateway_client.h"
 
@@ -156,6 +157,10 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
 
 std::optional<Dispatch> ClientConnection::check_moves(const ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
+  if (commands::is_scoped_request(spec)) [[unlikely]] {
+    return refuse_request(
+        make_rejection(fmt::format("ERR only an endpoint may send '{}' to a shard", spec.name)));
+  }
   if (endpoint_channel_ != nullptr) return std::nullopt;  // Each shard checks a slot range.
   const ShardScope scope = find_scope(request);
   if (scope.is_empty() && spec.has_flag(kHasToken | kExecutesQueue)) return std::nullopt;

@@ -4,6 +4,7 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_table.h"
+#include "commands/slot_scope.h"
 
 namespace keelkv::server {
 namespace {
@@ -24,8 +25,10 @@ bool wraps_other_command(commands::Arguments arguments) {
          data_commands.resolve_command(arguments.subspan(index)) == nullptr;
 }
 
-// The arguments of a command flagged kSkipSlowLog can hold a password.
+// The arguments of a command flagged kSkipSlowLog can hold a password. A scoped request
+// appears as the client's command.
 commands::Arguments hide_secrets(const commands::CommandSpec& spec, commands::Arguments arguments) {
+  if (commands::is_scoped_request(spec)) return arguments.subspan(commands::kScopedCommandIndex);
   const bool may_have_password = spec.has_flag(commands::kSkipSlowLog) ||
                                  (spec.name == "idempotent" && wraps_other_command(arguments));
   return may_have_password ? arguments.first(1) : arguments;

@@ -49,6 +49,7 @@ struct ExecutorContext {
   BufferTotals& buffer_totals;
   std::string_view node_name;
   std::string_view site = {};
+  std::uint64_t client_id_base = 0;  // See endpoint/client_ids.h.
   std::uint64_t max_output_bytes = UINT64_MAX;
   bool reads_committed_version = true;
   bool offers_early_replies = true;
