@@ -1,6 +1,6 @@
 /*
- * One connection's requests, resent exactly once by a router and by endpoints that hold no copy of
- * the shards. spec/outcomes.md has the protocol, the parameters and the simplifications.
+ * One origin's requests, resent exactly once by a router and by endpoints that hold no copy of the
+ * shards. spec/outcomes.md has the protocol, the parameters and the simplifications.
  */
 
 #define SHARDS 2
@@ -13,34 +13,44 @@
 #define REFUSED 3
 #define UNCERTAIN 4
 
+/* The states of a stream on its shard's primary. */
+#define NEW 0
+#define FENCING 1
+#define OPEN 2
+#define CLOSED 3
+
 /* What a shard's log determines. Request sets have one bit for each request. */
 typedef Log {
   byte slots;
   byte applied;        /* The requests that have changed the data. Only assertions read it. */
   byte fence;          /* 1 + the origin's highest path, or 0 if the shard has no entry for it. */
+  byte abandoned;      /* 1 + the highest path of a request that an endpoint has given up. */
   byte highest_stamp;  /* The stamp of request i is i + 1. */
-  byte floor;          /* The horizon at the entry's creation. */
+  byte floors[2];      /* Each slot has one. It starts as the horizon at the entry's creation. */
   byte horizon;        /* The highest stamp of any entry that has expired. */
   byte receipts;
   byte carried         /* The requests without a record whose replies are in receipts. */
 };
 
+/* Each path is one stream to one shard. */
 typedef Path {
-  byte owners;         /* Bit s is the shard to which it sends slot s. */
-  byte stamp;          /* No earlier path has a request with a higher one. */
-  byte sent;
+  byte shard;
+  byte state;
   byte in_flight;
-  byte unlogged;       /* The replies that the primaries keep in memory for this path. */
-  byte acknowledged;   /* The requests whose replies the router has passed on. */
-  byte opened_shards;
-  byte closed_shards
+  byte resends;        /* These requests of `in_flight` are marked as resends. */
+  byte unlogged        /* The replies that the primary keeps in memory for this path. */
 };
 
 typedef Endpoint {
-  byte attempt;
+  byte attempt_count;
+  byte streams[SHARDS];   /* 1 + the path of the current stream, or 0. */
+  byte sent[SHARDS];      /* The requests that the current stream has taken. */
+  byte slot_paths[2];     /* 1 + the highest path on which it has sent a request of each slot. */
   byte received;
-  byte resent;         /* An earlier path may have sent these. */
-  byte uncommitted;    /* These outcomes wait for their shard's next commit. */
+  byte resent;            /* An earlier path may have sent these. */
+  byte uncommitted;       /* These outcomes wait for their shard's next commit. */
+  byte acknowledged;      /* The requests whose replies the router has passed on. */
+  byte abandoned;
   byte outcomes[REQUESTS]
 };
 
@@ -48,10 +58,11 @@ Log logs[SHARDS];
 Log committed_logs[SHARDS];
 Path paths[PATHS];
 Endpoint endpoints[GENERATIONS];
-byte request_slots;    /* Bit i is the slot of request i. */
+byte request_slots;      /* Bit i is the slot of request i. */
+byte request_clients;    /* Bit i is its client. */
 byte generation;
 byte issued_count;
-byte answered_count;
+byte answered;
 byte unapplied_replies;  /* The client was told that these changed nothing. */
 byte timed_out;
 byte move_count, failover_count, expiry_count;
@@ -64,42 +75,34 @@ hidden byte loop_index, request_set, outcome;
 #define ALL BEFORE(REQUESTS)
 #define SLOT_OF(request) CONTAINS(request_slots, request)
 #define REQUESTS_OF_SLOT(slot) ((slot) -> request_slots : ALL & ~request_slots)
-#define SAME_SLOT(request) REQUESTS_OF_SLOT(SLOT_OF(request))
+#define SAME_CLIENT(request) \
+  (CONTAINS(request_clients, request) -> request_clients : ALL & ~request_clients)
+/* The requests of the same client and slot. */
+#define SAME_SLOT(request) (REQUESTS_OF_SLOT(SLOT_OF(request)) & SAME_CLIENT(request))
 #ifdef TOTAL_ORDER
-#define ORDERED_WITH(request) ALL
+#define ORDERED_WITH(request) SAME_CLIENT(request)
 #else
 #define ORDERED_WITH(request) SAME_SLOT(request)
 #endif
-#define CURRENT_PATH(endpoint) ((endpoint) * ATTEMPTS + endpoints[endpoint].attempt)
-#define IS_STARTED(path) ((path) / ATTEMPTS <= generation && (path) <= CURRENT_PATH((path) / ATTEMPTS))
-#define TARGET(path, request) CONTAINS(paths[path].owners, SLOT_OF(request))
-#define REQUESTS_TO(path, shard) \
-  ((CONTAINS(paths[path].owners, 0) == (shard) -> REQUESTS_OF_SLOT(0) : 0) | \
-   (CONTAINS(paths[path].owners, 1) == (shard) -> REQUESTS_OF_SLOT(1) : 0))
 #define APPLIED (logs[0].applied | logs[1].applied)
 #define HAS_OUTCOME(endpoint, request) \
   (endpoints[endpoint].outcomes[request] != PENDING && \
    !CONTAINS(endpoints[endpoint].uncommitted, request))
+#define IS_NEXT_REPLY \
+  (request < issued_count && (SAME_CLIENT(request) & ~answered & BEFORE(request + 1)) == BIT(request))
+#define CAN_TIME_OUT (TIMEOUTS && timed_out == 0)
 
 inline copy_log(target, source) {
   target.slots = source.slots;
   target.applied = source.applied;
   target.fence = source.fence;
+  target.abandoned = source.abandoned;
   target.highest_stamp = source.highest_stamp;
-  target.floor = source.floor;
+  target.floors[0] = source.floors[0];
+  target.floors[1] = source.floors[1];
   target.horizon = source.horizon;
   target.receipts = source.receipts;
   target.carried = source.carried
-}
-
-/* Discards those in `request_set`. */
-inline discard_uncommitted_outcomes() {
-  request_set = request_set & endpoints[endpoint].uncommitted;
-  endpoints[endpoint].uncommitted = endpoints[endpoint].uncommitted & ~request_set;
-  for (loop_index : 0 .. REQUESTS - 1) {
-    endpoints[endpoint].outcomes[loop_index] =
-        (CONTAINS(request_set, loop_index) -> PENDING : endpoints[endpoint].outcomes[loop_index])
-  }
 }
 
 /* The router. */
@@ -112,55 +115,87 @@ inline issue_request() {
 }
 
 inline answer_client() {
-  outcome = E.outcomes[answered_count];
+  outcome = E.outcomes[request];
   if
   :: outcome == LOGGED ->
-     assert(CONTAINS(committed_logs[0].applied | committed_logs[1].applied, answered_count))
+     assert(CONTAINS(committed_logs[0].applied | committed_logs[1].applied, request))
   :: outcome == UNLOGGED || outcome == REFUSED ->
-     assert(!CONTAINS(APPLIED, answered_count));
-     unapplied_replies = unapplied_replies | BIT(answered_count)
+     assert(!CONTAINS(APPLIED, request));
+     unapplied_replies = unapplied_replies | BIT(request)
   :: else
   fi;
 #if !defined(DENIALS) && !defined(LARGE_REPLIES)
   assert(outcome != REFUSED || expiry_count > 0);
 #endif
-  assert(outcome != UNCERTAIN || expiry_count > 0 || CONTAINS(timed_out, answered_count));
-  answered_count++
+  assert(outcome != UNCERTAIN || expiry_count > 0 || CONTAINS(timed_out, request));
+  answered = answered | BIT(request)
+}
+
+/* The set stands for an end stamp and the pending stamps below it. */
+inline acknowledge_replies() {
+#ifdef BUG_ACKNOWLEDGE_PENDING_REQUEST
+  E.acknowledged = answered | (answered >> 1)
+#else
+  E.acknowledged = answered
+#endif
 }
 
 inline time_out_in_router() {
-  timed_out = timed_out | BIT(answered_count);
-  answered_count++
+  timed_out = timed_out | BIT(request);
+  answered = answered | BIT(request)
 }
 
-inline change_endpoint(new_owners) {
+inline change_endpoint() {
   generation++;
-  E.received = BEFORE(issued_count) & ~BEFORE(answered_count);
+  E.received = BEFORE(issued_count) & ~answered;
   E.resent = E.received;
-  paths[CURRENT_PATH(generation)].owners = new_owners;
-  paths[CURRENT_PATH(generation)].stamp = issued_count;
-  paths[CURRENT_PATH(generation)].acknowledged = BEFORE(answered_count)
+  E.acknowledged = answered
 }
 
 #undef E
 
-/* An endpoint. One that the router has left keeps running. */
+/* An endpoint. One that the router has left keeps running. Its map may name any shard at any time. */
 
 #define E endpoints[endpoint]
-#define P paths[CURRENT_PATH(endpoint)]
 
-inline change_path(new_owners) {
-  request_set = ALL;
-  discard_uncommitted_outcomes();
-  E.resent = E.resent | P.sent;
-  request_set = P.acknowledged;
-  E.attempt++;
-  P.owners = new_owners;
-  P.acknowledged = request_set;
+inline discard_uncommitted_outcomes() {
+  request_set = E.sent[shard] & E.uncommitted;
+  E.uncommitted = E.uncommitted & ~request_set;
   for (loop_index : 0 .. REQUESTS - 1) {
-    P.stamp = (CONTAINS(E.received, loop_index) -> loop_index + 1 : P.stamp)
+    E.outcomes[loop_index] = (CONTAINS(request_set, loop_index) -> PENDING : E.outcomes[loop_index])
   };
   loop_index = 0
+}
+
+inline end_stream() {
+  discard_uncommitted_outcomes();
+  E.resent = E.resent | E.sent[shard];
+  E.sent[shard] = 0;
+  E.streams[shard] = 0
+}
+
+inline open_stream() {
+  paths[endpoint * ATTEMPTS + E.attempt_count].shard = shard;
+  E.attempt_count++;
+  E.streams[shard] = endpoint * ATTEMPTS + E.attempt_count
+}
+
+#define P paths[E.streams[shard] - 1]
+
+inline send_request() {
+  E.sent[shard] = E.sent[shard] | BIT(request);
+  E.slot_paths[SLOT_OF(request)] = MAX(E.slot_paths[SLOT_OF(request)], E.streams[shard]);
+  P.in_flight = P.in_flight | (P.state == CLOSED -> 0 : BIT(request));
+  P.resends = P.resends | (P.in_flight & E.resent & BIT(request))
+}
+
+/* The stream continues, and may still deliver the request. */
+inline time_out_in_endpoint() {
+  timed_out = timed_out | BIT(request);
+  E.outcomes[request] = UNCERTAIN;
+#ifndef BUG_TIME_OUT_WITHOUT_ABANDONING
+  E.abandoned = MAX(E.abandoned, E.slot_paths[SLOT_OF(request)])
+#endif
 }
 
 /* `earlier` cannot execute after `request`, whatever fails, and its reply cannot be lost. */
@@ -171,36 +206,62 @@ inline change_path(new_owners) {
 #endif
 #define PRECEDES(earlier) \
   (earlier >= request || !CONTAINS(ORDERED_WITH(request), earlier) || \
-   CONTAINS(P.acknowledged, earlier) || IS_STORED(earlier) || \
-   (CONTAINS(P.sent & SAME_SLOT(request), earlier) && !CONTAINS(timed_out, earlier)))
-#define IS_UNSENT \
-  (CONTAINS(E.received & ~P.sent & ~P.acknowledged, request) && E.outcomes[request] == PENDING)
-#define CAN_SEND (IS_UNSENT && PRECEDES(0) && PRECEDES(1))
+   CONTAINS(E.acknowledged, earlier) || IS_STORED(earlier) || \
+   CONTAINS(E.sent[shard] & SAME_SLOT(request), earlier))
+#define IS_UNANSWERED \
+  (CONTAINS(E.received & ~E.acknowledged, request) && E.outcomes[request] == PENDING)
+#define IS_UNSENT (IS_UNANSWERED && !CONTAINS(E.sent[0] | E.sent[1], request))
+#ifdef BUG_SEND_ON_LOWER_PATH
+#define IS_PATH_HIGH_ENOUGH true
+#else
+#define IS_PATH_HIGH_ENOUGH (E.streams[shard] >= E.slot_paths[SLOT_OF(request)])
+#endif
+/* Without moves, every endpoint has the right map. */
+#define CAN_SEND \
+  (E.streams[shard] != 0 && (MOVES > 0 || shard == SLOT_OF(request)) && IS_UNSENT && \
+   IS_PATH_HIGH_ENOUGH && PRECEDES(0) && PRECEDES(1))
 #ifdef BUG_REFUSE_RESEND_IN_ENDPOINT
 #define CAN_REFUSE IS_UNSENT
 #else
 #define CAN_REFUSE (IS_UNSENT && !CONTAINS(E.resent, request))
 #endif
 
-/* A shard's primary. */
+#undef P
+
+/* A shard's primary. It finds a resend in the committed table. */
 
 #define L logs[shard]
-#define STREAM_IS_OPEN (IS_STARTED(path) && !CONTAINS(paths[path].closed_shards, shard))
-#define NEXT_IN_FLIGHT (paths[path].in_flight & REQUESTS_TO(path, shard))
+#define C committed_logs[shard]
+#define P paths[path]
+#define IS_RESEND CONTAINS(P.resends, request)
 
 inline close_stream(closed_path) {
-  paths[closed_path].closed_shards = paths[closed_path].closed_shards | BIT(shard);
-  paths[closed_path].in_flight = paths[closed_path].in_flight & ~REQUESTS_TO(closed_path, shard)
+  paths[closed_path].state = CLOSED;
+  paths[closed_path].in_flight = 0;
+  paths[closed_path].resends = 0;
+  paths[closed_path].unlogged = 0
 }
 
-inline raise_fence() {
-  paths[path].opened_shards = paths[path].opened_shards | BIT(shard);
+inline close_started_streams() {
+  for (loop_index : 0 .. PATHS - 1) {
+    if
+    :: paths[loop_index].shard == shard && paths[loop_index].state != NEW -> close_stream(loop_index)
+    :: else
+    fi
+  };
+  loop_index = 0
+}
+
+inline log_fence() {
+  P.state = FENCING;
 #ifndef BUG_FORGET_FLOOR
-  L.floor = (L.fence == 0 -> L.horizon : L.floor);
+  L.floors[0] = (L.fence == 0 -> L.horizon : L.floors[0]);
+  L.floors[1] = (L.fence == 0 -> L.horizon : L.floors[1]);
 #endif
   L.fence = MAX(L.fence, path + 1);
-#ifndef BUG_FENCE_WITHOUT_STAMP
-  L.highest_stamp = MAX(L.highest_stamp, paths[path].stamp)
+  L.highest_stamp = MAX(L.highest_stamp, request + 1);
+#ifdef BUG_SKIP_FENCE_COMMIT
+  P.state = OPEN
 #endif
 }
 
@@ -209,10 +270,17 @@ inline raise_fence() {
 #else
 #define IS_FENCED (path + 1 < L.fence)
 #endif
-#ifdef BUG_EXECUTE_BEFORE_LOGGED_REQUEST
-#define PRECEDES_RECEIPT false
+#ifdef BUG_RESEND_ABOVE_HIGHEST_STAMP
+#define NEEDS_FENCE (P.state == NEW)
 #else
-#define PRECEDES_RECEIPT ((L.receipts & SAME_SLOT(request) & ~BEFORE(request)) != 0)
+#define NEEDS_FENCE (P.state == NEW || (IS_RESEND && request + 1 > L.highest_stamp))
+#endif
+#ifdef BUG_EXECUTE_BEFORE_LOGGED_REQUEST
+#define LATER_REQUESTS 0
+#elif defined(BUG_ORDER_ACROSS_CLIENTS)
+#define LATER_REQUESTS (REQUESTS_OF_SLOT(SLOT_OF(request)) & ~BEFORE(request))
+#else
+#define LATER_REQUESTS (SAME_SLOT(request) & ~BEFORE(request))
 #endif
 
 /* `result` is what executing the request would give. */
@@ -228,110 +296,115 @@ inline execute_request(result, can_carry) {
      L.receipts = L.receipts | BIT(request);
      L.highest_stamp = MAX(L.highest_stamp, request + 1);
 #ifndef BUG_CARRY_NO_REPLY
-     L.carried = L.carried | (can_carry -> paths[path].unlogged & SAME_SLOT(request) : 0)
+     L.carried = L.carried | (can_carry -> P.unlogged & SAME_SLOT(request) : 0)
 #endif
-  :: result == UNLOGGED -> paths[path].unlogged = paths[path].unlogged | BIT(request)
+  :: result == UNLOGGED -> P.unlogged = P.unlogged | BIT(request)
   :: else
   fi
 }
 
-inline handle_request(result, can_carry) {
-  paths[path].in_flight = paths[path].in_flight & ~BIT(request);
-  outcome = PENDING;
+inline answer_request(result, can_carry) {
   if
-  :: IS_FENCED -> close_stream(path)
-  :: !IS_FENCED && !CONTAINS(L.slots, SLOT_OF(request)) ->
-#ifdef BUG_CONTINUE_AFTER_REDIRECT
-     skip
-#else
-     close_stream(path)
-#endif
+  :: IS_RESEND && CONTAINS(C.receipts, request) -> outcome = LOGGED
+  :: IS_RESEND && CONTAINS(C.carried & ~C.receipts, request) -> outcome = UNLOGGED
   :: else ->
-     raise_fence();
      if
-     :: CONTAINS(L.receipts, request) -> outcome = LOGGED
-     :: CONTAINS(L.carried & ~L.receipts, request) -> outcome = UNLOGGED
-     :: else ->
-        if
-        :: request < L.floor ->
+     :: request < L.floors[SLOT_OF(request)] ->
 #ifdef BUG_REFUSE_EXPIRED_RESEND
-           outcome = REFUSED
+        outcome = REFUSED
 #else
-           outcome = (CONTAINS(endpoints[path / ATTEMPTS].resent, request) -> UNCERTAIN : REFUSED)
+        outcome = (IS_RESEND -> UNCERTAIN : REFUSED)
 #endif
-        :: request >= L.floor && PRECEDES_RECEIPT -> outcome = REFUSED
-        :: else -> execute_request(result, can_carry)
-        fi
+     :: request >= L.floors[SLOT_OF(request)] && IS_RESEND && (C.receipts & LATER_REQUESTS) != 0 ->
+        outcome = REFUSED
+     :: else -> execute_request(result, can_carry)
      fi
   fi;
   if
-  :: path == CURRENT_PATH(path / ATTEMPTS) && outcome != PENDING ->
-     endpoints[path / ATTEMPTS].outcomes[request] = outcome;
-     request_set = BIT(request);
-#ifdef BUG_REPLY_BEFORE_FENCE_COMMITS
-     request_set = (L.applied == committed_logs[shard].applied -> 0 : request_set);
-#endif
-     endpoints[path / ATTEMPTS].uncommitted = endpoints[path / ATTEMPTS].uncommitted | request_set
+  :: E.streams[shard] == path + 1 && E.outcomes[request] == PENDING ->
+     E.outcomes[request] = outcome;
+     E.uncommitted = E.uncommitted | (L.applied & ~C.applied & BIT(request))
   :: else
+  fi;
+  P.in_flight = P.in_flight & ~BIT(request);
+  P.resends = P.resends & ~BIT(request)
+}
+
+inline handle_request(result, can_carry) {
+  if
+  :: IS_FENCED || (IS_RESEND && path + 1 <= C.abandoned) -> close_stream(path)
+  :: else ->
+     if
+     :: !CONTAINS(L.slots, SLOT_OF(request)) ->
+#ifdef BUG_CONTINUE_AFTER_REDIRECT
+        P.in_flight = P.in_flight & ~BIT(request)
+#else
+        close_stream(path)
+#endif
+     :: CONTAINS(L.slots, SLOT_OF(request)) && NEEDS_FENCE -> log_fence()
+     :: else -> answer_request(result, can_carry)
+     fi
   fi
 }
 
+/* It may overtake the stream's requests. */
 inline handle_acknowledgement() {
-#ifndef BUG_ACKNOWLEDGE_WITHOUT_FENCE
-  raise_fence();
-#endif
-  L.receipts = L.receipts & ~paths[path].acknowledged;
-  L.carried = L.carried & ~paths[path].acknowledged
+  L.abandoned = MAX(L.abandoned, E.abandoned);
+  L.receipts = L.receipts & ~E.acknowledged;
+  L.carried = L.carried & ~E.acknowledged
 }
 
 inline commit_log(log_index) {
   copy_log(committed_logs[log_index], logs[log_index]);
   for (loop_index : 0 .. generation) {
     endpoints[loop_index].uncommitted =
-        endpoints[loop_index].uncommitted & ~REQUESTS_TO(CURRENT_PATH(loop_index), log_index)
+        endpoints[loop_index].uncommitted & ~endpoints[loop_index].sent[log_index]
+  };
+  for (loop_index : 0 .. PATHS - 1) {
+    paths[loop_index].state =
+        (paths[loop_index].shard == log_index && paths[loop_index].state == FENCING ->
+             OPEN : paths[loop_index].state)
   };
   loop_index = 0
 }
 
 inline fail_over() {
   failover_count++;
-  copy_log(L, committed_logs[shard]);
+  copy_log(L, C);
   for (endpoint : 0 .. generation) {
-    request_set = REQUESTS_TO(CURRENT_PATH(endpoint), shard);
     discard_uncommitted_outcomes()
   };
+  endpoint = 0;
 #ifndef BUG_KEEP_STREAM_ACROSS_TERMS
-  for (loop_index : 0 .. PATHS - 1) {
-    if
-    :: CONTAINS(paths[loop_index].opened_shards, shard) -> close_stream(loop_index)
-    :: else
-    fi
-  };
+  close_started_streams()
 #endif
-  loop_index = 0
 }
 
 inline expire_entry() {
   expiry_count++;
 #ifndef BUG_EXPIRE_WITHOUT_HORIZON
-  L.horizon = MAX(L.horizon, MAX(L.highest_stamp, L.floor));
+  L.horizon = MAX(MAX(L.horizon, L.highest_stamp), MAX(L.floors[0], L.floors[1]));
 #endif
   L.fence = 0;
+  L.abandoned = 0;
   L.highest_stamp = 0;
-  L.floor = 0;
+  L.floors[0] = 0;
+  L.floors[1] = 0;
   L.receipts = 0;
-  L.carried = 0
+  L.carried = 0;
+  close_started_streams()
 }
 
 #define T logs[1 - shard]
-#define FLOOR_OF(log) (log.fence == 0 -> log.horizon : log.floor)
+#define FLOOR_OF(log, slot) (log.fence == 0 -> log.horizon : log.floors[slot])
 
 /* The source freezes the slot and commits. Its last transfer has the slot's receipts. */
 inline move_slot(slot) {
   move_count++;
   request_set = REQUESTS_OF_SLOT(slot);
 #ifndef BUG_MOVE_WITHOUT_HORIZON
-  T.floor = (T.fence + L.fence == 0 -> 0 : MAX(FLOOR_OF(T), FLOOR_OF(L)));
+  T.floors[1 - slot] = (T.fence + L.fence == 0 -> 0 : FLOOR_OF(T, 1 - slot));
+  T.floors[slot] = (T.fence + L.fence == 0 -> 0 : FLOOR_OF(L, slot));
   T.horizon = MAX(T.horizon, L.horizon);
 #endif
 #ifdef BUG_MOVE_WITHOUT_FENCE
@@ -339,6 +412,7 @@ inline move_slot(slot) {
 #else
   T.fence = MAX(T.fence, L.fence);
 #endif
+  T.abandoned = MAX(T.abandoned, L.abandoned);
   T.highest_stamp = MAX(T.highest_stamp, L.highest_stamp);
 #ifndef BUG_MOVE_WITHOUT_RECEIPTS
   T.receipts = T.receipts | (L.receipts & request_set);
@@ -346,71 +420,67 @@ inline move_slot(slot) {
 #endif
   T.applied = T.applied | (L.applied & request_set);
   T.slots = T.slots | BIT(slot);
-  L.receipts = L.receipts & ~request_set;
-  L.carried = L.carried & ~request_set;
   L.applied = L.applied & ~request_set;
   L.slots = L.slots & ~BIT(slot);
   commit_log(0);
   commit_log(1)
 }
 
-#define CAN_TIME_OUT (TIMEOUTS && timed_out == 0 && answered_count < issued_count)
-#define CAN_HANDLE (STREAM_IS_OPEN && (NEXT_IN_FLIGHT & BEFORE(request + 1)) == BIT(request))
-
-/* Without moves, every path has the right map. */
-inline select_owners() {
-#if MOVES > 0
-  select(owners : 0 .. 3);
-  skip
+/* Only the requests of one client keep their order on a stream. */
+#define CAN_HANDLE \
+  (P.state != FENCING && (P.in_flight & SAME_CLIENT(request) & BEFORE(request + 1)) == BIT(request))
+#ifdef BUG_ACKNOWLEDGE_WITHOUT_FENCE
+#define CAN_ACKNOWLEDGE (path % ATTEMPTS < E.attempt_count && P.state != CLOSED)
 #else
-  owners = 2
+#define CAN_ACKNOWLEDGE (P.state == OPEN)
 #endif
-}
 
 active proctype run_system() {
-  byte endpoint, path, shard, request, owners;
+  byte endpoint, path, shard, request;
   atomic {
     select(request_slots : 0 .. ALL);
-    request_slots = request_slots & ~1;  /* The slots are symmetric. */
+    select(request_clients : 0 .. (CLIENTS - 1) * ALL);
+    request_slots = request_slots & ~1;  /* The slots and the clients are symmetric. */
+    request_clients = request_clients & ~1;
     logs[0].slots = 1;
     logs[1].slots = 2;
     commit_log(0);
-    commit_log(1);
-    select_owners();
-    paths[0].owners = owners;
-    owners = 0
+    commit_log(1)
   };
   do
   :: atomic {
        if
        :: d_step { issued_count < REQUESTS -> issue_request() }
-       :: d_step {
-            answered_count < issued_count && HAS_OUTCOME(generation, answered_count) ->
-            answer_client()
-          }
-       :: paths[CURRENT_PATH(generation)].acknowledged = BEFORE(answered_count)
-       :: generation + 1 < GENERATIONS ->
+       :: acknowledge_replies()
+       :: d_step { generation + 1 < GENERATIONS -> change_endpoint() }
+       :: select(request : 0 .. REQUESTS - 1);
           if
-          :: CAN_TIME_OUT -> time_out_in_router()
-          :: skip
-          fi;
-          select_owners();
-          change_endpoint(owners)
-#ifdef BUG_TIME_OUT_ON_SAME_PATH
-       :: CAN_TIME_OUT -> time_out_in_router()
+          :: d_step { IS_NEXT_REPLY && HAS_OUTCOME(generation, request) -> answer_client() }
+          :: d_step {
+               IS_NEXT_REPLY && CAN_TIME_OUT && generation + 1 < GENERATIONS ->
+               time_out_in_router();
+#ifndef BUG_TIME_OUT_IN_SAME_GENERATION
+               change_endpoint()
 #endif
+             }
+          :: skip
+          fi
        :: select(endpoint : 0 .. generation);
+          select(shard : 0 .. SHARDS - 1);
           if
-          :: E.attempt + 1 < ATTEMPTS -> select_owners(); d_step { change_path(owners) }
+          :: d_step { E.attempt_count < ATTEMPTS -> end_stream(); open_stream() }
+          :: d_step { MOVES > 0 -> end_stream() }
           :: select(request : 0 .. REQUESTS - 1);
              if
-             :: CAN_SEND ->
-                P.sent = P.sent | BIT(request);
-                P.in_flight = P.in_flight | BIT(request)
+             :: d_step { CAN_SEND -> send_request() }
+             :: d_step {
+                  CAN_TIME_OUT && IS_UNANSWERED && CONTAINS(E.sent[shard], request) ->
+                  time_out_in_endpoint()
+                }
 #ifdef DENIALS
              :: CAN_REFUSE -> E.outcomes[request] = REFUSED
 #endif
-             :: else
+             :: skip
              fi
           fi
        :: select(shard : 0 .. SHARDS - 1);
@@ -420,33 +490,33 @@ active proctype run_system() {
           :: d_step { expiry_count < EXPIRIES && L.fence != 0 -> expire_entry() }
           :: d_step { move_count < MOVES && CONTAINS(L.slots, 0) -> move_slot(0) }
           :: d_step { move_count < MOVES && CONTAINS(L.slots, 1) -> move_slot(1) }
-          :: select(path : 0 .. PATHS - 1);
+          fi
+       :: select(path : 0 .. PATHS - 1);
+          endpoint = path / ATTEMPTS;
+          shard = P.shard;
+          if
+          :: d_step {
+               CAN_ACKNOWLEDGE && !IS_FENCED && ((L.receipts | L.carried) & E.acknowledged) != 0 ->
+               handle_acknowledgement()
+             }
+          :: select(request : 0 .. REQUESTS - 1);
              if
-             :: d_step {
-                  STREAM_IS_OPEN && !IS_FENCED && (NEXT_IN_FLIGHT & paths[path].acknowledged) == 0 &&
-                      ((L.receipts | L.carried) & paths[path].acknowledged) != 0 ->
-                  handle_acknowledgement()
-                }
-             :: select(request : 0 .. REQUESTS - 1);
-                if
-                :: d_step { CAN_HANDLE -> handle_request(LOGGED, true) }
-                :: d_step { CAN_HANDLE -> handle_request(UNLOGGED, true) }
+             :: d_step { CAN_HANDLE -> handle_request(LOGGED, true) }
+             :: d_step { CAN_HANDLE -> handle_request(UNLOGGED, true) }
 #ifdef DENIALS
-                :: d_step { CAN_HANDLE -> handle_request(REFUSED, true) }
+             :: d_step { CAN_HANDLE -> handle_request(REFUSED, true) }
 #endif
 #ifdef LARGE_REPLIES
-                :: d_step { CAN_HANDLE -> handle_request(LOGGED, false) }
+             :: d_step { CAN_HANDLE -> handle_request(LOGGED, false) }
 #endif
-                :: !CAN_HANDLE
-                fi
+             :: !CAN_HANDLE
              fi
           fi
        fi;
        endpoint = 0;
        path = 0;
        shard = 0;
-       request = 0;
-       owners = 0
+       request = 0
      }
   od
 }

@@ -8,7 +8,7 @@ from model.test_model import MODEL_PATH, assert_search_found_no_error, run_spin
 
 OUTCOME_MODEL_PATH = MODEL_PATH.with_name("outcomes.pml")
 DEFAULT_COUNTS = dict(
-    requests=2, generations=2, attempts=1, moves=0, failovers=0, expiries=0, timeouts=0
+    requests=2, clients=1, generations=2, attempts=1, moves=0, failovers=0, expiries=0, timeouts=0
 )
 
 
@@ -17,22 +17,27 @@ def format_definitions(*switches, **counts):
     return " ".join([*pairs, *switches])
 
 
-FAILOVER = format_definitions(failovers=1)
-MOVES = format_definitions(moves=2, timeouts=1)
-EXPIRY = format_definitions(moves=1, expiries=1)
+TWO_CLIENTS = format_definitions(clients=2, failovers=1)
+PIPELINED_MOVE = format_definitions(generations=1, attempts=2, moves=1, failovers=1)
+PIPELINED_EXPIRY = format_definitions(generations=1, attempts=2, moves=1, expiries=1)
+TWO_MOVES = format_definitions(requests=1, generations=1, attempts=3, moves=2, timeouts=1)
+EXPIRY = format_definitions(requests=1, moves=1, expiries=1)
 REFUSALS = format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", timeouts=1)
 FOUR_PATHS = format_definitions(requests=1, attempts=2, timeouts=1)
 DEFINITIONS_BY_BUG = {
-    "BUG_ACCEPT_OLDER_PATH": FAILOVER,
-    "BUG_CARRY_NO_REPLY": FAILOVER,
-    "BUG_KEEP_STREAM_ACROSS_TERMS": FAILOVER,
-    "BUG_REPLY_BEFORE_FENCE_COMMITS": FAILOVER,
-    "BUG_CONTINUE_AFTER_REDIRECT": MOVES,
-    "BUG_MOVE_WITHOUT_FENCE": MOVES,
-    "BUG_MOVE_WITHOUT_RECEIPTS": MOVES,
-    "BUG_TIME_OUT_ON_SAME_PATH": MOVES,
+    "BUG_ACCEPT_OLDER_PATH": TWO_CLIENTS,
+    "BUG_ACKNOWLEDGE_PENDING_REQUEST": TWO_CLIENTS,
+    "BUG_CARRY_NO_REPLY": TWO_CLIENTS,
+    "BUG_KEEP_STREAM_ACROSS_TERMS": TWO_CLIENTS,
+    "BUG_ORDER_ACROSS_CLIENTS": TWO_CLIENTS,
+    "BUG_SKIP_FENCE_COMMIT": TWO_CLIENTS,
+    "BUG_CONTINUE_AFTER_REDIRECT": PIPELINED_MOVE,
+    "BUG_RESEND_ABOVE_HIGHEST_STAMP": PIPELINED_EXPIRY,
+    "BUG_MOVE_WITHOUT_FENCE": TWO_MOVES,
+    "BUG_MOVE_WITHOUT_RECEIPTS": TWO_MOVES,
+    "BUG_SEND_ON_LOWER_PATH": TWO_MOVES,
+    "BUG_TIME_OUT_WITHOUT_ABANDONING": TWO_MOVES,
     "BUG_EXPIRE_WITHOUT_HORIZON": EXPIRY,
-    "BUG_FENCE_WITHOUT_STAMP": EXPIRY,
     "BUG_FORGET_FLOOR": EXPIRY,
     "BUG_MOVE_WITHOUT_HORIZON": EXPIRY,
     "BUG_REFUSE_EXPIRED_RESEND": EXPIRY,
@@ -40,16 +45,16 @@ DEFINITIONS_BY_BUG = {
     "BUG_REFUSE_RESEND_IN_ENDPOINT": REFUSALS,
     "BUG_SEND_BEHIND_UNSTORED_REPLY": REFUSALS,
     "BUG_ACKNOWLEDGE_WITHOUT_FENCE": FOUR_PATHS,
+    "BUG_TIME_OUT_IN_SAME_GENERATION": FOUR_PATHS,
 }
 LARGE_SEARCHES = [
-    format_definitions(
-        "TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", requests=3, failovers=1, timeouts=1
-    ),
-    format_definitions("TOTAL_ORDER", "DENIALS", moves=1, failovers=1, expiries=1, timeouts=1),
-    format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", attempts=2, timeouts=1),
-    format_definitions("DENIALS", generations=3, expiries=1, timeouts=1),
+    format_definitions(moves=1, timeouts=1),
+    format_definitions("TOTAL_ORDER", "DENIALS", moves=1, expiries=1),
+    format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", requests=3, failovers=1),
+    format_definitions(requests=3, clients=2, failovers=1),
     format_definitions(requests=1, attempts=2, moves=1, expiries=1, timeouts=1),
-    format_definitions(requests=3, failovers=1),
+    format_definitions(requests=1, generations=1, attempts=3, moves=2, expiries=1, timeouts=1),
+    format_definitions(generations=1, attempts=3, moves=1, timeouts=1),
 ]
 
 
@@ -57,7 +62,6 @@ LARGE_SEARCHES = [
     "definitions",
     [
         *sorted(set(DEFINITIONS_BY_BUG.values())),
-        format_definitions(generations=1, attempts=2, moves=1, failovers=1),
         *(pytest.param(definitions, marks=pytest.mark.soak) for definitions in LARGE_SEARCHES),
     ],
 )
