@@ -47,7 +47,7 @@ void ClientPort::release_endpoint_connection() const {
 
 void ClientPort::prepare_endpoint_connection(ClientConnection& connection,
                                              const io::Endpoint& local_address) {
-  connection.use_endpoint_channel();
+  connection.use_endpoint_channel(worker_.get_endpoint_streams());
   if (get_endpoint_kind() == EndpointKind::kCluster)
     connection.get_info().endpoint_address = select_presented_address(get_node(), local_address);
   if (awaits_finalization(get_topology())) refuse_before_finalization(connection);

@@ -65,6 +65,7 @@ void Session::discard_block() {
 // --- Failures ---
 
 Dispatch Session::write_failure(Failure failure) {
+  if (port_.is_endpoint()) failure.adapt_to_endpoint();
   failure.write_reply(get_reply());
   executor_.get_environment().set_failure(std::move(failure));
   return Dispatch::kRefused;
@@ -198,6 +199,7 @@ bool Session::try_shed_request(const CommandSpec* spec, Arguments arguments) {
   output_.get_gate().end_backlog_wait();
   const std::size_t reply_begin = get_reply().get_position();
   Failure failure = make_unavailability("The node is overloaded; nothing was executed");
+  if (port_.is_endpoint()) failure.adapt_to_endpoint();
   port_.get_recorder().record_rejection(spec, failure.error);
   write_failure(std::move(failure));
   finish_request(reply_begin);

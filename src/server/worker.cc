@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "server/client_port.h"
 #include "server/connection/balancing_policy.h"
+#include "server/endpoint/worker_endpoint.h"
 
 namespace keelkv::server {
 namespace {
@@ -39,11 +40,14 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
       scheduler_(loop_, log_client_.get_client(), node.commands,
                  node.configuration.server.write_timeout, [this] { links_.send_queued_items(); }),
       tick_timer_(loop_, [this] { tick(); }),
-      broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {
+      broadcast_hook_(loop_, [this] { flush_broadcasts(); }),
+      endpoint_(std::make_unique<WorkerEndpoint>(*this)) {
   tick_timer_.start_periodic(shard::Shard::kTickInterval);
 }
 
 Worker::~Worker() = default;
+
+EndpointStreams& Worker::get_endpoint_streams() const { return endpoint_->get_streams(); }
 
 Status Worker::open_port(std::uint16_t port_index) {
   std::unique_ptr<ClientPort>& port = ports_[port_index];
@@ -60,6 +64,7 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   user_directory_.set_users(state_.users);
   user_directory_.set_awaits_creation(state_.topology->awaits_creation);
   links_.apply_topology();
+  get_endpoint_streams().apply_topology(state_.topology);
   for (const std::uint16_t port_index : new_port_indexes) {
     if (const Status status = open_port(port_index); !status) {
       log_error("{}", status.error().message);
@@ -105,6 +110,7 @@ ClientPort* Worker::find_port(ShardId shard_id) const {
 void Worker::tick() {
   const MonotonicTime now = MonotonicClock::now();
   for (const auto& [port_index, port] : ports_) port->tick(now);
+  get_endpoint_streams().set_overloaded(get_scheduler().is_overloaded());
   get_scheduler().age_queued_requests();
   if (node_.configuration.server.spread_connections) balance_connections(now);
   if (now < next_report_time_) return;

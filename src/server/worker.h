@@ -25,6 +25,8 @@
 namespace keelkv::server {
 
 class ClientPort;
+class EndpointStreams;
+class WorkerEndpoint;
 
 // One event loop, with the client ports and shard copies that it owns and their connection to the
 // log. It is created, run and destroyed on one thread; only the methods marked so are thread-safe.
@@ -74,6 +76,7 @@ class Worker {
   log::LogClient& get_log_client() { return log_client_.get_client(); }
   ConnectionExchange& get_exchange() { return exchange_; }
   WorkerLinks& get_links() { return links_; }
+  EndpointStreams& get_endpoint_streams() const;
   RequestScheduler& get_scheduler() { return scheduler_.get_scheduler(); }
   const SharedState& get_state() const { return state_; }
   const UserDirectory& get_user_directory() const { return user_directory_; }
@@ -117,6 +120,7 @@ class Worker {
   DefragmentationJob defragmentation_job_{*this};
   CompressionJob compression_job_{*this};
   WorkerLinks links_{*this};
+  const std::unique_ptr<WorkerEndpoint> endpoint_;
   PortMap ports_;
   std::unique_ptr<WorkerShutdown> shutdown_;
 };

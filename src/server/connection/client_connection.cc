@@ -35,8 +35,8 @@ void ClientConnection::use_gateway() {
   channel_ = std::move(channel);
 }
 
-void ClientConnection::use_endpoint_channel() {
-  auto channel = std::make_unique<EndpointChannel>(*this);
+void ClientConnection::use_endpoint_channel(EndpointStreams& streams) {
+  auto channel = std::make_unique<EndpointChannel>(streams, *this);
   endpoint_channel_ = channel.get();
   channel_ = std::move(channel);
 }

@@ -23,6 +23,7 @@
 namespace keelkv::server {
 
 class EndpointChannel;
+class EndpointStreams;
 class GatewayClient;
 
 // Checks each request once, executes it if it concerns the connection, and otherwise submits it to
@@ -50,8 +51,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
 
   // Makes the port's gateway send this client's data commands to the primary.
   void use_gateway();
-  // Makes the worker's endpoint streams carry this client's data commands to every shard.
-  void use_endpoint_channel();
+  // Makes `streams` carry this client's data commands to every shard.
+  void use_endpoint_channel(EndpointStreams& streams);
   // Call this for a new connection beyond max_clients.
   void require_operator(io::EventLoop& loop);
   // Follows a change of the users. Returns false if the connection must close, because its user

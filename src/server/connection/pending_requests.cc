@@ -72,7 +72,6 @@ bool PendingRequests::complete_failed_request(Completion completion) {
   }
   entries_.remove_prefix(1);
   ++first_number_;
-  connection_.wake();
 }
 
 void PendingRequests::notify_tracker(const Completion& completion) {

@@ -50,7 +50,7 @@ class PendingRequests {
   // The last request is a SplitBlock with `queue`. The connection executes nothing until it ends.
   void split_last_block(std::shared_ptr<const CommandQueue> queue);
   // Ends the oldest request. Returns true if it is a write that has failed, so that the other
-  // pending requests must publish nothing.
+  // pending requests must publish nothing. The caller wakes the connection.
   bool complete_request(const Completion& completion);
   // Returns true after executing the connection commands of a block whose primary has replied.
   bool try_finish_split_block() { return split_block_ && finish_split_block(); }

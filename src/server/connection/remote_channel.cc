@@ -2,6 +2,7 @@
 
 #include "server/connection/client_connection.h"
 #include "server/connection/split_block.h"
+#include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/protocol.h"
 
 namespace keelkv::server {
@@ -77,6 +78,49 @@ void RemoteChannel::record_watch(commands::Arguments arguments) {
        arguments.subspan(1, std::min(arguments.size() - 1, kMaxRecordedWatchCount))) {
     client_.get_watches().add_key(key, /*key_exists=*/false);
   }
+}
+
+void RemoteChannel::start_blocking_timeout() {
+  timeout_start_time_ = blocking_start_time_ = client_.get_port_executor().read_clock();
+}
+
+Duration RemoteChannel::get_blocking_duration() const {
+  return client_.get_port_executor().read_clock() - blocking_start_time_;
+}
+
+// A client with its own deadline discards an element that is popped after it.
+std::optional<std::string> RemoteChannel::deduct_elapsed_time(std::string_view command_bytes,
+                                                              bool& is_probe,
+                                                              UnixMilliseconds now_ms) {
+  const auto elapsed_time = std::chrono::floor<std::chrono::milliseconds>(
+      client_.get_port_executor().read_clock() - timeout_start_time_);
+  const commands::CommandTable& table = client_.get_command_table();
+  std::optional<std::string> command;
+  if (client_.get_user() != nullptr && client_.get_user()->refuses_late_pops())
+    command = make_probe_if_overdue(table, command_bytes, elapsed_time);
+  is_probe = command.has_value();
+  if (!command) command = reduce_blocking_timeout(table, command_bytes, elapsed_time, now_ms);
+  if (command) timeout_start_time_ += elapsed_time;
+  return command;
+}
+
+std::string RemoteChannel::make_probed_pop_reply(std::string_view probe_reply) const {
+  std::string reply;
+  resp::ReplyWriter writer(reply, client_.get_reply().get_protocol());
+  probe_reply == ":0\r\n" ? writer.write_null_array() : writer.write_error(kInterruptedPopError);
+  return reply;
+}
+
+bool RemoteChannel::try_reserve_reply(std::string& buffer, std::size_t byte_count) const {
+  MemoryBudget* const budget = client_.get_port_executor().get_context().memory_budget;
+  if (budget == nullptr || byte_count <= kReplyWindowBytes) return true;
+  if (std::cmp_greater(byte_count, budget->get_available_bytes(MemoryUse::kWrite))) {
+    budget->record_refusal();
+    return false;
+  }
+  // The surplus lets the connection add other replies without a reallocation.
+  buffer.reserve(buffer.size() + byte_count + kReplyWindowBytes);
+  return true;
 }
 
 }  // namespace keelkv::server

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/types.h"
 #include "server/executor/command_queue.h"
 #include "server/executor/failure.h"
 #include "server/executor/session_row.h"
@@ -58,6 +59,10 @@ class RemoteChannel : public ShardChannel {
   virtual std::size_t get_buffered_bytes() const = 0;
 
  protected:
+  static constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
+  static constexpr std::string_view kReplyTooLargeError =
+      "-OOM the reply would exceed 'maxmemory'; nothing was changed\r\n";
+
   static bool is_forwarded(const commands::CommandSpec& spec) {
     return spec.handler != nullptr || spec.has_flag(kHasToken);
   }
@@ -83,10 +88,27 @@ class RemoteChannel : public ShardChannel {
   // The connection's own record of a WATCH only shows that one is in effect.
   void record_watch(commands::Arguments arguments);
 
+  // The oldest blocking command starts to use its timeout.
+  void start_blocking_timeout();
+  // Returns the bytes with which that command keeps its deadline, unless they are `command_bytes`.
+  // Sets `is_probe` if they are those of make_probe_if_overdue().
+  std::optional<std::string> deduct_elapsed_time(std::string_view command_bytes, bool& is_probe,
+                                                 UnixMilliseconds now_ms);
+  Duration get_blocking_duration() const;
+  // Returns the reply of a pop whose probe has got `probe_reply`.
+  std::string make_probed_pop_reply(std::string_view probe_reply) const;
+  // Precedes the first part of a reply of `byte_count`, which will be appended to `buffer`. Returns
+  // false if the memory has no room for it.
+  bool try_reserve_reply(std::string& buffer, std::size_t byte_count) const;
+
   ClientConnection& client_;
 
  private:
   bool keeps_order_without_keyspace(const commands::CommandSpec& spec) const;
+
+  // The timeout in the bytes of the oldest blocking command counts from this time.
+  MonotonicTime timeout_start_time_;
+  MonotonicTime blocking_start_time_;  // Its original timeout counts from this time.
 };
 
 }  // namespace keelkv::server

@@ -1,6 +1,7 @@
 // The path of one request through a ClientConnection: its checks, its channel and its reply.
 #include "commands/slot_scope.h"
 #include "server/connection/client_connection.h"
+#include "server/endpoint/endpoint_channel.h"
 #include "server/forwarding/gateway_client.h"
 
 namespace keelkv::server {
@@ -137,7 +138,11 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
 [[gnu::always_inline]] inline std::optional<Dispatch> ClientConnection::check_keys(
     ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
-  if (!locate_request(request)) return refuse_request(make_rejection(kCrossSlotError));
+  if (!locate_request(request)) [[unlikely]] {
+    if (endpoint_channel_ == nullptr || !endpoint_channel_->has_single_shard())
+      return refuse_request(make_rejection(kCrossSlotError));
+    request.has_several_slots = true;
+  }
   if (request.slot) mark_key_use();
   if (spec.has_flag(commands::kChannelKeys) && request.slot &&
       !get_locator().serves_channels(*request.slot, get_view())) [[unlikely]] {
@@ -204,6 +209,7 @@ Dispatch ClientConnection::queue_command(const ClientRequest& request) {
     }
   }
   queue.add_command(spec, request.arguments, request.slot);
+  queue.has_several_slots |= request.has_several_slots;
   get_reply().write_raw("+QUEUED\r\n");
   return Dispatch::kQueued;
 }
@@ -260,7 +266,8 @@ std::optional<Dispatch> ClientConnection::check_lease(const ClientRequest& reque
 void ClientConnection::begin_block() {
   const CommandQueue* const queue = find_command_queue();
   is_writing_block_ = queue != nullptr && (queue->flags & kWriteFlags) != 0;
-  resend_guard_.begin_block();
+  // No error of an endpoint makes a client resend a block.
+  if (endpoint_channel_ == nullptr) resend_guard_.begin_block();
 }
 
 bool ClientConnection::prepare_shedding(const CommandSpec& spec, Arguments arguments) {
@@ -307,8 +314,10 @@ void ClientConnection::handle_error_reply(const Failure* failure, std::size_t re
     // Like Outcome::kBehindFailedWrite, a gateway's own refusal of a block is no further failure.
     if (may_write && !(channel_ && is_block && failure->repeats_earlier_failure))
       record_write_failure(*failure);
+    if (endpoint_channel_ != nullptr) endpoint_channel_->record_refusal();
   }
-  if (find_command_queue() != nullptr) resend_guard_.handle_queuing_error(failure, reply_begin);
+  if (find_command_queue() != nullptr && endpoint_channel_ == nullptr)
+    resend_guard_.handle_queuing_error(failure, reply_begin);
 }
 
 bool ClientConnection::record_write_failure(const Failure& failure) {
@@ -323,6 +332,7 @@ void ClientConnection::write_failed_reply(const shard::FailedReply& reply, std::
 }
 
 Failure ClientConnection::make_unconfirmed_users_failure(std::optional<Slot> slot) const {
+  if (endpoint_channel_ != nullptr) return Session::make_unconfirmed_users_failure(slot);
   Failure failure = get_locator().make_refusal(slot, get_view());
   return failure.outcome == Outcome::kMoved ? failure
                                             : Session::make_unconfirmed_users_failure(slot);

@@ -1,16 +1,569 @@
+// How an EndpointChannel takes requests and sends them.
 #include "server/endpoint/endpoint_channel.h"
 
+#include "base/injection.h"
+#include "io/endpoint.h"
 #include "server/connection/client_connection.h"
+#include "server/forwarding/blocking_timeout.h"
 
 namespace keelkv::server {
 
-bool EndpointChannel::accepts_request(const commands::CommandSpec& spec) {
-  return is_forwarded(spec) || (spec.has_flag(kExecutesQueue) && accepts_block());
+using commands::CommandSpec;
+
+namespace {
+
+// A resend with these bytes gets the stored reply if there is one, and has no effect otherwise.
+constexpr std::string_view kEmptyRequest = "*1\r\n$4\r\nPING\r\n";
+
+}  // namespace
+
+EndpointChannel::EndpointChannel(EndpointStreams& streams, ClientConnection& client)
+    : RemoteChannel(client),
+      streams_(streams),
+      client_id_(streams.allocate_client_id()),
+      has_total_order_(client.get_port_executor().get_endpoint_kind() ==
+                       EndpointKind::kStandalone) {
+  std::tie(index_, first_sequence_) = streams_.add_channel(*this);
 }
 
-Dispatch EndpointChannel::submit_request(const ClientRequest& /*request*/) {
-  return client_.refuse_request(
-      make_unavailability("This endpoint has no stream to the shard; nothing was executed"));
+EndpointChannel::~EndpointChannel() {
+  std::set<ShardStream*> used_streams(withholding_streams_.begin(), withholding_streams_.end());
+  if (sent_watch_.stream != nullptr && sent_watch_.stream->get_attempt() == sent_watch_.attempt)
+    used_streams.insert(sent_watch_.stream);
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    const Request& request = requests_[index];
+    if (request.state != State::kAnswered && !routing_) abandon_request(request);
+    if (request.state != State::kSent) continue;
+    request.stream->end_request(context_index_, request.stamp);
+    used_streams.insert(request.stream);
+  }
+  for (ShardStream* stream : used_streams) send_event(*stream, ClientEvent::kClose);
+  if (context_version_ != 0) streams_.get_contexts().release_context(context_index_);
+  streams_.remove_channel(index_, get_next_sequence());
+}
+
+void EndpointChannel::send_event(ShardStream& stream, ClientEvent event) {
+  if (stream.find_stream() == nullptr) return;
+  stream.prepare_context(context_index_, context_version_);
+  stream.find_stream()->send_event(get_client_key(), event);
+}
+
+void EndpointChannel::wake() {
+  has_delayed_output_ = false;
+  client_.wake();
+}
+
+void EndpointChannel::prefetch_state() const { store::prefetch_bytes(this, sizeof(*this)); }
+
+std::size_t EndpointChannel::get_buffered_bytes() const {
+  return request_bytes_.size() + held_replies_.size() + large_reply_bytes_ +
+         client_.get_pending_requests().get_buffered_bytes();
+}
+
+void EndpointChannel::free_empty_buffers() {
+  requests_.free_if_empty();
+  request_bytes_.free_if_empty();
+  if (held_replies_.empty()) held_replies_.shrink_to_fit();
+}
+
+// --- Routers ---
+
+void EndpointChannel::set_origin(std::shared_ptr<Origin> origin, shard::ClientId client_id,
+                                 RequestSource& source) {
+  routing_ = std::make_unique<Routing>(std::move(origin), source);
+  client_id_ = client_id;
+}
+
+bool EndpointChannel::is_current_request_resent() const {
+  return routing_ && routing_->source.get_request_identity().is_resend;
+}
+
+void EndpointChannel::acknowledge_replies(shard::Stamp stamp) {
+  if (stamp <= routing_->acknowledged_stamp) return;
+  routing_->acknowledged_stamp = stamp;
+  routing_->unstored_replies.acknowledge_replies(stamp);
+  if (std::exchange(routing_->awaits_acknowledgement, false)) wake();
+}
+
+void EndpointChannel::request_acknowledgement() {
+  routing_->awaits_acknowledgement = true;
+  routing_->source.request_acknowledgement();
+}
+
+void EndpointChannel::record_refusal() {
+  if (!routing_) return;
+  routing_->unstored_replies.add_reply(
+      {routing_->source.get_request_identity().stamp, /*attempt=*/0, std::nullopt},
+      streams_.get_ended_stream_count());
+}
+
+std::optional<shard::Stamp> EndpointChannel::find_first_unanswered_stamp() const {
+  return requests_.empty() ? std::nullopt : std::optional(requests_[0].stamp);
+}
+
+// --- Taking requests ---
+
+bool EndpointChannel::must_wait(const ClientRequest& request) {
+  if (routing_ && routing_->unstored_replies.get_count() > 2 * kMaxForwardedRequestCount)
+      [[unlikely]] {
+    request_acknowledgement();
+    return true;
+  }
+  if (!keeps_order(*request.spec)) [[unlikely]] {
+    // The command may be AUTH or HELLO. Waiting keeps the context of the unanswered requests.
+    is_context_current_ &= !requests_.empty();
+    return !requests_.empty();
+  }
+  return !requests_.empty() &&
+         (unsent_sequence_ != kNoSequence || requests_[0].is_exclusive ||
+          requests_.size() >= streams_.get_max_request_count() ||
+          request_bytes_.size() + client_.get_pending_requests().get_buffered_bytes() >=
+              kMaxForwardedRequestBytes);
+}
+
+bool EndpointChannel::is_waiting_for_link() const {
+  const std::size_t max_count = streams_.get_max_request_count();
+  return (awaited_stream_ != nullptr && awaited_stream_->find_stream() != nullptr) ||
+         (max_count < kMaxForwardedRequestCount && requests_.size() >= max_count);
+}
+
+bool EndpointChannel::accepts_request(const CommandSpec& spec) {
+  return is_forwarded(spec) ||
+         (spec.has_flag(kExecutesQueue) && accepts_block() &&
+          (!client_.get_command_queue().has_several_slots || has_single_shard()));
+}
+
+// Reads on different shards would not take effect in order. A receipt carries no reply of another
+// slot, so after a failure such a request would execute again behind the write.
+bool EndpointChannel::may_join_requests(Slot slot, bool is_plain_read) const {
+  if (!has_total_order_ || requests_.empty() || reach_injection_point("bug_ignore_total_order"))
+    return true;
+  const Request& last_request = requests_[requests_.size() - 1];
+  return (has_only_one_slot_ && slot == last_request.slot) ||
+         (has_only_plain_reads_ && is_plain_read &&
+          last_request.stream == &streams_.get_stream(slot));
+}
+
+Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
+  const CommandSpec& spec = *client_request.spec;
+  if (spec.has_flag(kExecutesQueue)) [[unlikely]] {
+    return submit_block();
+  }
+  const Slot slot = client_request.slot.value_or(0);
+  const bool is_watch = spec.handler != nullptr && is_transaction_command(spec);
+  const bool blocks = spec.has_flag(commands::kBlocking) && client_request.slot &&
+                      may_block(spec, client_request.arguments);
+  const bool has_several_slots =
+      client_request.has_several_slots || (is_watch && is_watching() && slot != watched_slot_);
+  if (has_several_slots && !has_single_shard()) [[unlikely]] {
+    client_.get_watches().invalidate();
+    return client_.refuse_request(make_rejection(kCrossSlotError));
+  }
+  Request* const request =
+      try_add_client_request(slot, spec.flags,
+                             {.is_plain_read = (has_total_order_ && is_repeatable_read(spec)),
+                              .is_exclusive = blocks,
+                              .has_several_slots = has_several_slots});
+  if (request == nullptr) return client_.postpone_request();
+  if (client_.find_tracker() != nullptr) [[unlikely]] {
+    request->has_tracked_script = is_tracked_script(spec);
+  }
+  if (blocks) [[unlikely]] {
+    blocking_ = {.exists = true};
+    start_blocking_timeout();
+  }
+  if (is_watch) [[unlikely]] {
+    request->is_watch = true;
+    if (!request->is_during_watch) watched_slot_ = slot;
+    has_watch_of_several_slots_ =
+        has_several_slots || (request->is_during_watch && has_watch_of_several_slots_);
+    record_watch(client_request.arguments);
+  }
+  request_bytes_.get_tail().append(client_request.bytes);
+  finish_submission(*request);
+  return Dispatch::kForwarded;
+}
+
+Dispatch EndpointChannel::submit_block() {
+  const CommandQueue& queue = client_.get_command_queue();
+  const bool is_split = must_split(queue);
+  const std::optional<Slot> watched_slot = find_watched_slot();
+  const Slot slot = queue.slot.value_or(watched_slot.value_or(0));
+  const bool has_several_slots =
+      queue.has_several_slots ||
+      (watched_slot && (has_watch_of_several_slots_ || slot != watched_slot));
+  Dispatch dispatch = Dispatch::kRefused;
+  if (has_several_slots && !has_single_shard()) {
+    client_.write_failure(make_rejection(kCrossSlotError));
+  } else if (!is_split || check_split_block(queue)) {
+    Request* const request =
+        try_add_client_request(slot, queue.flags, {.has_several_slots = has_several_slots});
+    if (request == nullptr) return client_.postpone_request();
+    request->has_tracked_script = has_tracked_script(queue);
+    encode_block(queue, request_bytes_.get_tail());
+    if (is_split) client_.get_pending_requests().split_last_block(client_.take_command_queue());
+    finish_submission(*request);
+    dispatch = Dispatch::kForwarded;
+  }
+  client_.discard_block();
+  return dispatch;
+}
+
+void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes, bool may_write,
+                                              InternalCallback callback) {
+  Request& request = add_request(slot, may_write);
+  request.is_internal = request.is_exclusive = true;
+  if (!may_write) request.flags |= kIsInternalRead;
+  get_details(requests_.size() - 1).callback = std::move(callback);
+  request_bytes_.get_tail().append(bytes);
+  finish_submission(request);
+}
+
+[[gnu::always_inline]] inline EndpointChannel::Request* EndpointChannel::try_add_client_request(
+    Slot slot, std::uint32_t command_flags, Ordering ordering) {
+  const bool is_exclusive = ordering.is_exclusive || ordering.has_several_slots;
+  if (is_exclusive ? !requests_.empty() : !may_join_requests(slot, ordering.is_plain_read))
+    return nullptr;
+  if (has_total_order_) {
+    has_only_plain_reads_ = ordering.is_plain_read && (requests_.empty() || has_only_plain_reads_);
+    has_only_one_slot_ = requests_.empty() || (has_only_one_slot_ && slot == requests_[0].slot);
+  }
+  Request& request = add_request(slot, (command_flags & kWriteFlags) != 0);
+  request.is_exclusive = is_exclusive;
+  if (ordering.has_several_slots) request.flags |= kHasSeveralSlots;
+  if (client_.follows_failed_write()) [[unlikely]] {
+    request.flags |= kFollowsFailedWrite;
+  }
+  if (is_watching()) [[unlikely]] {
+    request.is_during_watch = true;
+    if (slot == watched_slot_ || has_watch_of_several_slots_ || ordering.has_several_slots)
+      request.flags |= kFollowsWatch | (client_.get_watches().is_invalid() ? kHasLostWatch : 0);
+  }
+  client_.get_pending_requests().add_request(
+      /*is_muted=*/client_.get_output().get_mode() != ReplyMode::kOn, /*is_watched_block=*/false);
+  return &request;
+}
+
+[[gnu::always_inline]] inline EndpointChannel::Request& EndpointChannel::add_request(
+    Slot slot, bool may_write) {
+  if (!is_linked()) streams_.activate_channel(*this);
+  if (!is_context_current_) [[unlikely]] {
+    update_context();
+  }
+  ++streams_.get_statistics().request_count;
+  const std::uint64_t offset = requests_.empty() ? 0 : requests_[0].offset + request_bytes_.size();
+  Request& request = requests_.get_tail().emplace_back();
+  request.offset = offset;
+  request.arrival_time = streams_.get_time();
+  request.slot = slot;
+  request.may_write = may_write;
+  if (routing_) {
+    const RequestSource::Identity identity = routing_->source.get_request_identity();
+    request.stamp = identity.stamp;
+    request.is_router_resend = identity.is_resend;
+    if (identity.is_resend) request.flags = kIsResend;
+  } else {
+    request.stamp = streams_.get_stamps().issue_stamp();
+  }
+  return request;
+}
+
+[[gnu::always_inline]] inline void EndpointChannel::finish_submission(Request& request) {
+  request.byte_count = request_bytes_.size() - (request.offset - requests_[0].offset);
+  const SequenceNumber sequence = get_next_sequence() - 1;
+  if (unsent_sequence_ == kNoSequence && try_send_request(request, sequence)) [[likely]] {
+    return;
+  }
+  unsent_sequence_ = std::min(unsent_sequence_, sequence);
+}
+
+void EndpointChannel::update_context() {
+  const std::shared_ptr<Origin>& origin = routing_ ? routing_->origin : streams_.get_origin();
+  const control::CopyAddress& self = client_.get_port_executor().get_self();
+  const bool needs_script_reads =
+      client_.get_executor().get_environment().find_script_reads() != nullptr;
+  ContextTable& contexts = streams_.get_contexts();
+  const ContextIndex index = contexts.acquire_context(
+      {.origin_id = origin->id,
+       .path = {.generation = origin->generation},
+       .user_name = client_.get_user_name(),
+       .user_id = client_.get_user()->get_id(),
+       .is_resp3 = client_.get_reply().is_resp3(),
+       .session_flags = needs_script_reads ? std::uint8_t{kNeedsScriptReads} : std::uint8_t{0},
+       .address = io::format_endpoint({self.host, self.port})},
+      origin);
+  if (context_version_ != 0) contexts.release_context(context_index_);
+  context_index_ = index;
+  context_version_ = contexts.get_entry(index).version;
+  is_context_current_ = true;
+}
+
+// --- Sending requests ---
+
+void EndpointChannel::finish_turn() {
+  if (!requests_.empty()) requests_.get_tail().back().ends_batch = true;
+}
+
+void EndpointChannel::flush(bool is_output_full) {
+  is_output_full_ = is_output_full;
+  has_delayed_output_ = false;
+  if (unsent_sequence_ != kNoSequence) [[unlikely]] {
+    send_requests();
+  }
+  if (!requests_.empty()) continue_first_request();
+  // The block may have changed the user or the protocol.
+  if (client_.get_pending_requests().try_finish_split_block()) is_context_current_ = false;
+  if (!withholding_streams_.empty() && !is_output_full) [[unlikely]] {
+    return_credit();
+  }
+  if (sent_watch_.stream != nullptr && unsent_sequence_ == kNoSequence && !is_watching())
+      [[unlikely]] {
+    drop_sent_watch();
+  }
+}
+
+void EndpointChannel::send_requests() {
+  if (partial_sequence_ != kNoSequence && !try_send_remaining_parts()) return;
+  for (unsent_sequence_ = std::max(unsent_sequence_, first_sequence_);
+       unsent_sequence_ < get_next_sequence(); ++unsent_sequence_) {
+    Request& request = requests_[unsent_sequence_ - first_sequence_];
+    if (request.state != State::kUnsent) continue;
+    // A move may have separated reads that were on one shard.
+    const bool is_separated = has_total_order_ && unsent_sequence_ > first_sequence_ &&
+                              !request.is_internal && requests_[0].state == State::kSent &&
+                              requests_[0].stream != &streams_.get_stream(request.slot);
+    if (is_separated || !try_send_request(request, unsent_sequence_)) return;
+  }
+  unsent_sequence_ = kNoSequence;
+  awaited_stream_ = nullptr;
+}
+
+[[gnu::always_inline]] inline bool EndpointChannel::try_send_request(Request& request,
+                                                                     SequenceNumber sequence) {
+  ShardStream& stream = streams_.get_stream(request.slot);
+  if (stream.find_stream() == nullptr || !stream.find_stream()->has_space(request.byte_count))
+      [[unlikely]] {
+    return wait_for_stream(stream, sequence);
+  }
+  if (routing_ || request.attempt != 0 || request.is_exclusive || request.is_watch ||
+      request.is_during_watch || sent_watch_.stream != nullptr) [[unlikely]] {
+    if (!prepare_unusual_request(request, sequence, stream)) return false;
+  }
+  request.state = State::kSent;
+  request.stream = &stream;
+  request.attempt = stream.get_attempt();
+  stream.begin_request(context_index_, context_version_);
+  const std::size_t sent_bytes = send_part(request, sequence, get_request_bytes(request));
+  if (sent_bytes == request.byte_count) [[likely]] {
+    return true;
+  }
+  partial_sequence_ = sequence;
+  partial_bytes_ = sent_bytes;
+  return try_send_remaining_parts();
+}
+
+[[gnu::always_inline]] inline std::size_t EndpointChannel::send_part(const Request& request,
+                                                                     SequenceNumber sequence,
+                                                                     std::string_view bytes) {
+  return request.stream->find_stream()->send_request(
+      make_tag(sequence), client_id_,
+      {.stamp = request.stamp,
+       .client_end_stamp = routing_ ? std::min(routing_->acknowledged_stamp + 1, request.stamp)
+                                    : requests_[0].stamp,
+       .context_index = context_index_,
+       .slot = request.slot,
+       .flags = request.flags},
+      bytes);
+}
+
+bool EndpointChannel::try_send_remaining_parts() {
+  const Request& request = requests_[partial_sequence_ - first_sequence_];
+  for (std::string_view bytes = get_request_bytes(request).substr(partial_bytes_);
+       !bytes.empty();) {
+    if (!request.stream->find_stream()->has_space(bytes.size()))
+      return wait_for_stream(*request.stream, partial_sequence_);
+    const std::size_t sent_bytes = send_part(request, partial_sequence_, bytes);
+    bytes.remove_prefix(sent_bytes);
+    partial_bytes_ += sent_bytes;
+    progress_time_ = streams_.get_time();
+  }
+  partial_sequence_ = kNoSequence;
+  return true;
+}
+
+bool EndpointChannel::wait_for_stream(ShardStream& stream, SequenceNumber sequence) {
+  const std::size_t index = sequence - first_sequence_;
+  // Otherwise each request of a pipeline would wait for the whole timeout in turn.
+  if (stream.is_unavailable() && requests_[index].attempt == 0) {
+    fail_request(index);
+    wake();
+    return true;
+  }
+  if (std::exchange(awaited_stream_, &stream) != &stream) stream.add_waiter(index_);
+  return false;
+}
+
+void EndpointChannel::handle_stream_space() {
+  awaited_stream_ = nullptr;
+  wake();
+}
+
+bool EndpointChannel::prepare_unusual_request(Request& request, SequenceNumber sequence,
+                                              ShardStream& stream) {
+  if (routing_ && request.may_write &&
+      routing_->unstored_replies.delays_write(describe_reply(request, stream.get_attempt()),
+                                              has_total_order_,
+                                              streams_.get_ended_stream_count()) &&
+      !reach_injection_point("bug_send_behind_unstored_reply")) {
+    request_acknowledgement();
+    return false;
+  }
+  if (blocking_.exists && !prepare_blocking_request(request)) return false;
+  if (request.attempt != 0) {
+    reach_injection_point("endpoint_request_resent");
+    ++streams_.get_statistics().resent_request_count;
+    request.flags |= kIsResend;
+  }
+  if (!request.is_internal) prepare_watch(request, sequence, stream);
+  return true;
+}
+
+UnstoredReplies::Entry EndpointChannel::describe_reply(const Request& request,
+                                                       std::uint64_t attempt) {
+  const bool is_for_all_slots = (request.flags & kHasSeveralSlots) != 0 || request.is_internal;
+  return {request.stamp, attempt, is_for_all_slots ? std::nullopt : std::optional(request.slot)};
+}
+
+// A reply that has waited for its turn behind that of another stream holds its stream's credit.
+void EndpointChannel::return_credit() {
+  const bool has_room = held_reply_bytes_ + large_reply_bytes_ < kReplyWindowBytes;
+  std::erase_if(withholding_streams_, [&](const ShardStream* stream) {
+    if (!has_room && !requests_.empty() && requests_[0].stream != stream) return false;
+    if (EndpointStream* active_stream = stream->find_stream())
+      active_stream->resume_client(get_origin().id, client_id_);
+    return true;
+  });
+}
+
+void EndpointChannel::continue_first_request() {
+  Request& request = requests_[0];
+  if (request.state == State::kAnswered) [[unlikely]] {
+    return release_held_replies(/*may_run_callbacks=*/true);
+  }
+  if (request.awaits_acknowledgement && partial_sequence_ == kNoSequence) [[unlikely]] {
+    if (routing_ && routing_->acknowledged_stamp < routing_->answered_stamp &&
+        routing_->answered_stamp < request.stamp) {
+      return request_acknowledgement();
+    }
+    request.awaits_acknowledgement = false;
+    request.stream->find_stream()->acknowledge_replies(
+        get_client_key(),
+        routing_ ? std::min(routing_->acknowledged_stamp + 1, request.stamp) : request.stamp);
+  }
+  if (blocking_.exists) [[unlikely]] {
+    continue_blocking_request();
+  }
+}
+
+// --- WATCH ---
+
+bool EndpointChannel::is_watching() const {
+  return watched_slot_ && !client_.get_watches().is_empty();
+}
+
+std::optional<Slot> EndpointChannel::find_watched_slot() const {
+  return is_watching() ? watched_slot_ : std::nullopt;
+}
+
+void EndpointChannel::restore_lost_watch(Slot slot) {
+  watched_slot_ = slot;
+  has_watch_of_several_slots_ = false;
+  client_.get_watches().add_key({}, /*key_exists=*/false);
+  client_.get_watches().invalidate();
+}
+
+// A resent WATCH may get a stored reply without executing, so every resend counts as a loss.
+void EndpointChannel::prepare_watch(Request& request, SequenceNumber sequence,
+                                    ShardStream& stream) {
+  if (!request.is_during_watch && (request.is_watch || sequence > sent_watch_.sequence))
+    drop_sent_watch();
+  const bool is_resend = (request.flags & kIsResend) != 0;
+  const bool is_intact =
+      !is_resend && sent_watch_.is_valid && sent_watch_.attempt == stream.get_attempt();
+  if ((request.flags & kFollowsWatch) != 0 && !is_intact &&
+      !reach_injection_point("bug_forget_lost_endpoint_watch")) {
+    request.flags |= kHasLostWatch;
+  }
+  if (!request.is_watch) return;
+  if (sent_watch_.attempt != stream.get_attempt()) drop_sent_watch();
+  sent_watch_ = {&stream, stream.get_attempt(), sequence,
+                 request.is_during_watch ? is_intact : !is_resend};
+  stream.record_watch();
+}
+
+void EndpointChannel::drop_sent_watch() {
+  const SentWatch watch = std::exchange(sent_watch_, {});
+  if (watch.stream != nullptr && watch.stream->get_attempt() == watch.attempt)
+    send_event(*watch.stream, ClientEvent::kUnwatch);
+}
+
+// --- Blocking commands ---
+
+bool EndpointChannel::prepare_blocking_request(const Request& request) {
+  if (unsent_sequence_ == kNoSequence) return true;  // It has not waited.
+  if (blocking_.is_abandoned) return false;
+  // An element popped for a client that has left would be lost, but an earlier send may have one.
+  if (request.may_write && client_.is_closing()) {
+    if (request.attempt == 0 && !request.is_router_resend) {
+      abandon_blocking_request();
+      return false;
+    }
+    blocking_.only_seeks_receipt = true;
+    replace_blocking_request(kEmptyRequest);
+  } else if (!blocking_.is_probe) {
+    if (const auto bytes = deduct_elapsed_time(get_request_bytes(request), blocking_.is_probe,
+                                               streams_.get_host().read_unix_time())) {
+      replace_blocking_request(*bytes);
+    }
+  }
+  return true;
+}
+
+void EndpointChannel::abandon_blocking_request() {
+  blocking_.is_blocked = blocking_.is_abandoned = true;
+  requests_[0].state = State::kUnsent;
+  wake();
+}
+
+void EndpointChannel::replace_blocking_request(std::string_view bytes) {
+  request_bytes_.clear();
+  request_bytes_.get_tail().append(bytes);
+  requests_[0].byte_count = bytes.size();
+}
+
+void EndpointChannel::continue_blocking_request() {
+  const Request& request = requests_[0];
+  if (blocking_.is_blocked) client_.get_pending_requests().preempt_held_invalidations();
+  if (request.state == State::kSent && partial_sequence_ == kNoSequence && client_.is_closing() &&
+      !std::exchange(blocking_.has_sent_end_of_input, true)) {
+    send_event(*request.stream, ClientEvent::kEndOfInput);
+  }
+}
+
+void EndpointChannel::unblock(std::optional<Failure> failure) {
+  if (blocking_.is_abandoned) return;
+  blocking_.is_unblocked = true;
+  blocking_.is_blocked = false;
+  unblock_failure_ = failure ? std::make_unique<Failure>(*std::move(failure)) : nullptr;
+  if (blocking_.is_blocked_on_stream) send_unblock();
+}
+
+void EndpointChannel::send_unblock() {
+  blocking_.is_blocked_on_stream = false;
+  progress_time_ = streams_.get_time();
+  requests_[0].stream->find_stream()->unblock_request(
+      get_client_key(), make_tag(first_sequence_),
+      unblock_failure_ ? std::optional(*unblock_failure_) : std::nullopt);
 }
 
 }  // namespace keelkv::server

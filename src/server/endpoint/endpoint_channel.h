@@ -1,81 +1,280 @@
 // This file defines the channel of an endpoint's connection, which leads to every shard.
+// endpoint_channel.cc takes and sends the requests, and endpoint_replies.cc ends them. Performs no
+// I/O. See docs/contributors/endpoints.md.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "base/fifo_buffer.h"
 #include "server/connection/remote_channel.h"
-#include "server/endpoint/origin.h"
+#include "server/endpoint/endpoint_streams.h"
+#include "server/endpoint/unstored_replies.h"
 
 namespace keelkv::server {
 
-// Represents the end of one part of an InternalRequest.
-struct InternalReply {
-  SlotRange slots;                   // One shard has owned all of these when it answered.
-  const Failure* failure = nullptr;  // It is null if that shard has executed the part.
-  std::string_view reply;            // It has the connection's protocol.
-  bool is_last = false;              // No other internal request of the connection is unanswered.
-};
+struct Completion;
 
-// Represents a request that the endpoint makes for the connection's current one, as its user. The
-// channel splits `slots` by their owners, and again after a move, so that the parts cover each slot
-// exactly once. The parts execute in any order.
-struct InternalRequest {
-  std::string bytes;  // This is one command in RESP.
-  SlotRange slots = {0, kSlotCount - 1};
-  bool may_write = false;
-  // It is called once for each part, never within submit_internal_request(), and not after the
-  // connection's destruction. It may submit further requests.
-  std::function<void(const InternalReply&)> handle_reply;
-};
-
-class EndpointChannel final : public RemoteChannel {
+// Sends a connection's requests in their order, each to the shard of its slot, and sends them again
+// when their stream ends. It holds a reply that overtakes an earlier one.
+class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
  public:
-  explicit EndpointChannel(ClientConnection& client) : RemoteChannel(client) {}
+  // `failure` is null if the shard has executed the request. `reply` has the connection's protocol.
+  using InternalCallback = std::function<void(const Failure* failure, std::string_view reply)>;
+
+  EndpointChannel(EndpointStreams& streams, ClientConnection& client);
+  ~EndpointChannel() override;
+
+  // RemoteChannel
+  bool must_wait(const ClientRequest& request) override;
+  bool is_waiting_for_link() const override;
+  bool accepts_request(const commands::CommandSpec& spec) override;
+  // A request without keys executes on the shard of slot 0.
+  Dispatch submit_request(const ClientRequest& request) override;
+  void start_request(const ClientRequest& /*request*/, MonotonicTime& /*now*/) override {}
+  bool only_forwards() const override { return true; }
+  void prefetch_state() const override;
+  void finish_turn() override;
+  void flush(bool is_output_full) override;
+  bool is_blocked() const override { return blocking_.is_blocked; }
+  bool has_blocking_request() const override { return blocking_.exists; }
+  bool is_abandoned() const override { return blocking_.is_abandoned; }
+  void unblock(std::optional<Failure> failure) override;
+  void free_empty_buffers() override;
+  std::size_t get_buffered_bytes() const override;
+
+  // --- For the connection ---
+
+  // Returns whether a request may have keys of several slots.
+  bool has_single_shard() const { return streams_.has_single_shard(); }
+  // The connection itself has refused its current request.
+  void record_refusal();
 
   // --- For commands that cover the cluster ---
 
-  // Precondition: the connection has called Session::delegate_request() while the channel had no
-  // unanswered request. Session::finish_delegated_request() writes its reply, for example from the
-  // last InternalRequest::handle_reply.
-  void submit_internal_request(InternalRequest request);
-  bool has_unanswered_request() const { return false; }
+  // Sends the command in `bytes` to the shard of `slot`, as the connection's user and exactly once.
+  // Such requests execute in any order. Their callbacks run in the order of the calls, at a later
+  // wakeup of the connection, and may submit further ones. Until the last, the connection's
+  // requests wait. Precondition: the channel has no other kind of unanswered request.
+  void submit_internal_request(Slot slot, std::string_view bytes, bool may_write,
+                               InternalCallback callback);
+  bool has_unanswered_request() const { return !requests_.empty(); }
+  // Returns whether a router has sent the connection's current request to another endpoint too.
+  bool is_current_request_resent() const;
 
   // --- For a router ---
 
   // Makes `origin` name the requests, in place of the worker. `client_id` identifies the connection
   // within it. Precondition: no request has been submitted. `source` outlives the channel.
-  void set_origin(std::shared_ptr<const Origin> origin, std::uint64_t client_id,
-                  RequestSource& source);
+  void set_origin(std::shared_ptr<Origin> origin, shard::ClientId client_id, RequestSource& source);
+  bool is_routed() const { return routing_ != nullptr; }
   // The origin has the replies of this connection's requests up to `stamp`.
-  void acknowledge_replies(std::uint64_t stamp);
+  void acknowledge_replies(shard::Stamp stamp);
   // Returns the stamp of the oldest submitted request whose reply is not in the connection's
   // output. That output has the replies of all earlier requests, also of the connection's own.
-  std::optional<std::uint64_t> find_first_unanswered_stamp() const;
+  std::optional<shard::Stamp> find_first_unanswered_stamp() const;
   // Returns the slot of the WATCH that is in effect.
   std::optional<Slot> find_watched_slot() const;
   // The client has sent WATCH for `slot` to another endpoint. Its next EXEC gets the reply that the
   // shard has stored, or else a conflict.
   void restore_lost_watch(Slot slot);
 
-  // RemoteChannel
-  bool must_wait(const ClientRequest& /*request*/) override { return false; }
-  bool is_waiting_for_link() const override { return false; }
-  bool accepts_request(const commands::CommandSpec& spec) override;
-  Dispatch submit_request(const ClientRequest& request) override;
-  void start_request(const ClientRequest& /*request*/, MonotonicTime& /*now*/) override {}
-  bool only_forwards() const override { return true; }
-  void prefetch_state() const override {}
-  void finish_turn() override {}
-  void flush(bool /*is_output_full*/) override {}
-  bool is_blocked() const override { return false; }
-  bool has_blocking_request() const override { return false; }
-  bool is_abandoned() const override { return false; }
-  void unblock(std::optional<Failure> /*failure*/) override {}
-  void free_empty_buffers() override {}
-  std::size_t get_buffered_bytes() const override { return 0; }
+  // --- For the streams ---
+
+  void wake();
+  void handle_stream_space();
+  // These five are as in EndpointStream::Listener. `tag` may belong to an earlier channel.
+  bool handle_reply(ShardStream& stream, const StreamReply& reply);
+  void handle_reply_part(const ShardStream& stream, RequestTag tag, std::string_view part,
+                         std::uint64_t following_bytes);
+  void handle_progress(const ShardStream& stream, RequestTag tag, Progress progress,
+                       std::string_view resolved_request);
+  void handle_script_reads(const ShardStream& stream, RequestTag tag, const ScriptReads& reads);
+  void handle_stamp_floor(shard::Stamp floor);
+  void handle_stream_end(const ShardStream& stream);
+  // Applies the timeout, and sends the replies that have waited for later ones.
+  void handle_tick();
+  // Adds the unanswered requests to `pending_stamps` if the oldest has arrived before `time`, and
+  // otherwise lowers `end_stamp` to it. Precondition: has_unanswered_request().
+  void report_pending_stamps(Duration time, shard::Stamp& end_stamp,
+                             std::vector<shard::Stamp>& pending_stamps) const;
+
+ private:
+  enum class State : std::uint8_t {
+    kUnsent,
+    kSent,      // At least its first part is on the active stream of its slot.
+    kAnswered,  // Its reply waits for those of earlier requests.
+  };
+
+  struct Request {
+    std::uint64_t offset = 0;  // Only the differences between requests have a meaning.
+    std::size_t byte_count = 0;
+    shard::Stamp stamp = 0;
+    Duration arrival_time{};
+    ShardStream* stream = nullptr;  // This is set only in the state kSent.
+    std::uint64_t attempt = 0;      // This is from its last send.
+    // These locate its reply in `held_replies_`.
+    std::uint32_t reply_offset = 0;
+    std::uint32_t reply_bytes = 0;
+    Slot slot = 0;
+    std::uint16_t flags = 0;  // These are RequestFlags.
+    State state = State::kUnsent;
+    bool may_write : 1 = false;
+    bool is_exclusive : 1 = false;  // No request of the client precedes or follows it unanswered.
+    bool is_internal : 1 = false;
+    bool is_watch : 1 = false;
+    bool is_during_watch : 1 = false;  // An earlier WATCH is in effect, for any slot.
+    bool is_router_resend : 1 = false;
+    bool has_tracked_script : 1 = false;
+    bool has_script_keys : 1 = false;  // The active stream has reported them.
+    bool awaits_acknowledgement : 1 = false;
+    bool ends_batch : 1 = false;  // It was the last request of a turn.
+    bool has_details : 1 = false;
+  };
+
+  struct Ordering {
+    bool is_plain_read = false;
+    bool is_exclusive = false;
+    bool has_several_slots = false;
+  };
+
+  // Holds what few requests need.
+  struct Details {
+    std::string reply = {};  // Unless this is empty, it replaces the one in `held_replies_`.
+    std::size_t announced_bytes = 0;  // This much of `reply` has yet to arrive.
+    bool is_discarding_reply = false;
+    std::optional<Failure> failure = {};
+    std::vector<Message> messages = {};
+    InternalCallback callback = {};
+  };
+
+  // Describes a blocking command, which is the only unanswered request.
+  struct Blocking {
+    bool exists = false;
+    bool is_probe = false;    // See deduct_elapsed_time().
+    bool is_blocked = false;  // This stays set when the stream ends.
+    bool is_blocked_on_stream = false;
+    bool is_abandoned = false;
+    bool only_seeks_receipt = false;  // Its client is leaving, so its bytes have been replaced.
+    bool has_sent_end_of_input = false;
+    bool is_unblocked = false;  // CLIENT UNBLOCK applies to each resend too.
+  };
+
+  // Describes the last WATCH that has been sent, until its stream has dropped it.
+  struct SentWatch {
+    ShardStream* stream = nullptr;
+    std::uint64_t attempt = 0;
+    SequenceNumber sequence = 0;
+    bool is_valid = false;  // That stream has executed every WATCH that is in effect.
+  };
+
+  struct Routing {
+    std::shared_ptr<Origin> origin;
+    RequestSource& source;
+    shard::Stamp acknowledged_stamp = 0;
+    shard::Stamp answered_stamp = 0;  // This is from the last reply in the output.
+    bool awaits_acknowledgement = false;
+    UnstoredReplies unstored_replies = {};
+  };
+
+  static constexpr SequenceNumber kNoSequence = UINT64_MAX;
+  static constexpr RequestTag kSequenceMask = (RequestTag{1} << EndpointStreams::kSequenceBits) - 1;
+
+  SequenceNumber get_next_sequence() const { return first_sequence_ + requests_.size(); }
+  RequestTag make_tag(SequenceNumber sequence) const {
+    return (RequestTag{index_} << EndpointStreams::kSequenceBits) | (sequence & kSequenceMask);
+  }
+  ClientKey get_client_key() const { return {context_index_, client_id_}; }
+  std::string_view get_request_bytes(const Request& request) const {
+    return {request_bytes_.data() + (request.offset - requests_[0].offset), request.byte_count};
+  }
+  Origin& get_origin() const { return routing_ ? *routing_->origin : *streams_.get_origin(); }
+
+  // --- endpoint_channel.cc ---
+
+  Dispatch submit_block();
+  // Returns whether the endpoint's order lets a request join the unanswered ones.
+  bool may_join_requests(Slot slot, bool is_plain_read) const;
+  // The first returns null if the request must wait in the input. Otherwise the caller of either
+  // appends to `request_bytes_`, and calls finish_submission().
+  Request* try_add_client_request(Slot slot, std::uint32_t command_flags, Ordering ordering);
+  Request& add_request(Slot slot, bool may_write);
+  void finish_submission(Request& request);
+  void update_context();
+  void send_requests();
+  // These five return false if the request, or a part of it, must wait.
+  bool try_send_request(Request& request, SequenceNumber sequence);
+  bool try_send_remaining_parts();
+  bool wait_for_stream(ShardStream& stream, SequenceNumber sequence);
+  bool prepare_unusual_request(Request& request, SequenceNumber sequence, ShardStream& stream);
+  bool prepare_blocking_request(const Request& request);
+  std::size_t send_part(const Request& request, SequenceNumber sequence, std::string_view bytes);
+  // Does nothing unless a stream is active.
+  void send_event(ShardStream& stream, ClientEvent event);
+  void continue_first_request();
+  void return_credit();
+  void request_acknowledgement();
+  static UnstoredReplies::Entry describe_reply(const Request& request, std::uint64_t attempt);
+  bool is_watching() const;
+  void prepare_watch(Request& request, SequenceNumber sequence, ShardStream& stream);
+  void drop_sent_watch();
+  void replace_blocking_request(std::string_view bytes);
+  void abandon_blocking_request();
+  void continue_blocking_request();
+  void send_unblock();
+
+  // --- endpoint_replies.cc ---
+
+  // Returns the index in `requests_` of the request that `stream` has with `tag`, if any.
+  std::optional<std::size_t> find_sent_request(const ShardStream& stream, RequestTag tag) const;
+  Details& get_details(std::size_t index);
+  bool handle_unusual_reply(ShardStream& stream, std::size_t index, const StreamReply& reply);
+  void store_failure(std::size_t index, Failure failure);
+  void hold_reply(Request& request, std::string_view reply);
+  void compact_held_replies();
+  void release_held_replies(bool may_run_callbacks);
+  void answer_first_request(std::string_view reply);
+  void answer_unusual_request(Completion completion);
+  void remove_first_request();
+  // Gives the request an error without a reply from its shard. Precondition: it is unsent.
+  void fail_request(std::size_t index);
+  void abandon_request(const Request& request);
+
+  EndpointStreams& streams_;
+  FifoBuffer<std::vector<Request>> requests_;
+  FifoBuffer<std::string> request_bytes_;
+  SequenceNumber first_sequence_ = 0;             // This is the sequence number of requests_[0].
+  SequenceNumber unsent_sequence_ = kNoSequence;  // No earlier request is unsent or partly sent.
+  shard::ClientId client_id_ = 0;
+  std::uint64_t context_version_ = 0;  // It is 0 until the first request.
+  Duration progress_time_{};           // This is the last sign of life of the oldest request.
+  ContextIndex context_index_ = 0;
+  ChannelIndex index_ = 0;
+  const bool has_total_order_;
+  bool is_context_current_ = false;
+  bool is_output_full_ = false;
+  bool has_delayed_output_ = false;  // The connection has not been woken for a reply.
+  // These two describe the unanswered requests under the total order.
+  bool has_only_plain_reads_ = true;
+  bool has_only_one_slot_ = true;
+  bool has_watch_of_several_slots_ = false;
+  std::optional<Slot> watched_slot_;  // It is outdated if the connection has no watches.
+  Blocking blocking_;
+  std::unique_ptr<Routing> routing_;
+
+  std::string held_replies_;
+  std::size_t held_reply_bytes_ = 0;   // This much of `held_replies_` is still needed.
+  std::size_t large_reply_bytes_ = 0;  // The replies in `details_` have or will have this size.
+  SequenceNumber partial_sequence_ = kNoSequence;  // Only `partial_bytes_` of it have been sent.
+  std::size_t partial_bytes_ = 0;
+  const ShardStream* awaited_stream_ = nullptr;
+  SentWatch sent_watch_;
+  std::vector<ShardStream*> withholding_streams_;  // See EndpointStream::resume_client().
+  std::map<SequenceNumber, Details> details_;
+  std::unique_ptr<Failure> unblock_failure_;
 };
 
 }  // namespace keelkv::server

@@ -6,6 +6,15 @@
 
 namespace keelkv::server {
 
+void Failure::adapt_to_endpoint() {
+  if (outcome == Outcome::kUnavailable || outcome == Outcome::kBehindFailedWrite) {
+    error.replace(0, error.find(' '), "UNAVAILABLE");
+  } else if (outcome == Outcome::kReadOnly || (outcome == Outcome::kMoved && !slot)) {
+    outcome = Outcome::kUnavailable;
+    error = "UNAVAILABLE The shard has changed its primary or its slots; nothing was executed";
+  }
+}
+
 void Failure::write_reply(resp::ReplyWriter& reply) const {
   reply.write_error(discards_block ? describe_discarded_block(error) : error);
 }

@@ -21,6 +21,9 @@ struct Failure {
     return !discards_block && (outcome == Outcome::kMoved || outcome == Outcome::kUnavailable ||
                                outcome == Outcome::kBehindFailedWrite);
   }
+  // Replaces an error after which stock clients resend a whole pipeline. Only the redirection of an
+  // endpoint that is retiring stays, which has `slot`.
+  void adapt_to_endpoint();
   void write_reply(resp::ReplyWriter& reply) const;
   std::string encode_reply() const;
 

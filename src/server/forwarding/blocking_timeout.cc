@@ -74,6 +74,10 @@ std::string encode_command(Arguments arguments) {
 
 }  // namespace
 
+bool may_block(const CommandSpec& spec, Arguments arguments) {
+  return !is_stream_read(spec) || find_block_option(arguments);
+}
+
 bool is_timed_pop(const CommandSpec& spec, Arguments arguments) {
   if (!spec.has_flag(commands::kBlocking) || !spec.has_flag(commands::kWrite) ||
       spec.name == "blmove" || spec.name == "brpoplpush") {

@@ -18,6 +18,9 @@ inline constexpr Duration kMaxRedirectedPopDelay = 250ms;
 inline constexpr std::string_view kInterruptedPopError =
     "UNBLOCKED a change of the shard's topology has interrupted the pop; nothing was popped";
 
+// Returns whether a command with the flag kBlocking can wait for a key.
+bool may_block(const commands::CommandSpec& spec, commands::Arguments arguments);
+
 // Returns whether the command blocks with a timeout, and leaves its element only in its reply.
 bool is_timed_pop(const commands::CommandSpec& spec, commands::Arguments arguments);
 

@@ -13,7 +13,6 @@ namespace {
 // While no link leads to the primary, the gateway looks for one at these intervals.
 constexpr Duration kUrgentRetryInterval = 2ms;
 constexpr Duration kIdleRetryInterval = 50ms;
-constexpr std::size_t kMaxOverloadedRequestCount = 128;
 // The buffers of a connection can hold requests for seconds, during which nobody can refuse them.
 // So a stream has at most this much on its way, and leaves a part of that to small requests.
 constexpr Threshold kWindowBytes{"stream_window_bytes", 2 * kMiB, 256, 16 * kKiB};

@@ -19,9 +19,6 @@ namespace {
 constexpr std::string_view kUnwatchRequest = "*1\r\n$7\r\nUNWATCH\r\n";
 
 constexpr std::size_t kMaxRecoveredBytes = 16 * kMiB;
-constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
-constexpr std::string_view kReplyTooLargeError =
-    "-OOM the reply would exceed 'maxmemory'; nothing was changed\r\n";
 // This ends a request that every stream fails to complete, perhaps because of that request.
 constexpr int kMaxResendCount = 3;
 
@@ -92,7 +89,8 @@ bool GatewayClient::accepts_request(const CommandSpec& spec) {
 }
 
 Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
-  const auto& [spec_pointer, arguments, first_key, request_bytes, slot] = client_request;
+  const auto& [spec_pointer, arguments, first_key, request_bytes, slot, has_several_slots] =
+      client_request;
   const CommandSpec& spec = *spec_pointer;
   if (spec.has_flag(kExecutesQueue)) return submit_block();
   ForwardedRequest* const request = add_request(spec.flags, slot, /*is_block=*/false);
@@ -104,7 +102,7 @@ Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
     request->is_timed_pop = is_timed_pop(spec, arguments);
     request->slot = *slot;
     if (std::exchange(last_blocking_sequence_, get_next_sequence() - 1) < first_sequence_)
-      timeout_start_time_ = blocking_start_time_ = client_.get_port_executor().read_clock();
+      start_blocking_timeout();
     if (UnresolvedRead::has_unresolved_id(spec, arguments)) {
       unresolved_reads_.try_emplace(get_next_sequence() - 1, spec, arguments,
                                     client_.get_port_executor().find_shard(),
@@ -442,9 +440,8 @@ void GatewayClient::resolve_interrupted_read() {
   }
 }
 
-// A client with its own deadline discards an element that is popped after it. Only the oldest
-// blocking request has used any of its timeout.
-void GatewayClient::deduct_elapsed_time() {
+// Only the oldest blocking request has used any of its timeout.
+void GatewayClient::keep_blocking_deadline() {
   if (!has_blocking_request()) return;
   std::size_t index = 0;
   while (!requests_[index].may_block) ++index;
@@ -453,34 +450,18 @@ void GatewayClient::deduct_elapsed_time() {
   const std::string_view bytes(request_bytes_.data() + (request.offset - requests_[0].offset),
                                request.byte_count);
   const std::string_view prefix = bytes.starts_with(kUnwatchRequest) ? kUnwatchRequest : "";
-  const PortExecutor& port = client_.get_port_executor();
-  const auto elapsed_time =
-      std::chrono::floor<std::chrono::milliseconds>(port.read_clock() - timeout_start_time_);
-  const commands::CommandTable& table = port.get_context().commands;
-  std::optional<std::string> command;
-  if (client_.get_user() != nullptr && client_.get_user()->refuses_late_pops())
-    command = make_probe_if_overdue(table, bytes.substr(prefix.size()), elapsed_time);
-  request.is_probe = command.has_value();
-  if (!command) {
-    command = reduce_blocking_timeout(table, bytes.substr(prefix.size()), elapsed_time,
-                                      port.find_shard()->read_unix_time());
+  if (std::optional<std::string> command =
+          deduct_elapsed_time(bytes.substr(prefix.size()), request.is_probe,
+                              client_.get_port_executor().find_shard()->read_unix_time())) {
+    replace_request(first_sequence_ + index, command->insert(0, prefix));
   }
-  if (!command) return;
-  timeout_start_time_ += elapsed_time;
-  replace_request(first_sequence_ + index, command->insert(0, prefix));
 }
 
 std::string GatewayClient::make_late_pop_reply(std::string_view reply, bool is_retried) const {
-  std::string late_reply;
-  resp::ReplyWriter writer(late_reply, client_.get_reply().get_protocol());
-  if (requests_[0].is_probe && reply == ":0\r\n") {
-    writer.write_null_array();
-  } else if (is_retried ? client_.get_port_executor().read_clock() - blocking_start_time_ >=
-                              kMaxRedirectedPopDelay
-                        : requests_[0].is_probe) {
-    writer.write_error(kInterruptedPopError);
-  }
-  return late_reply;
+  if (!is_retried) return requests_[0].is_probe ? make_probed_pop_reply(reply) : std::string();
+  return get_blocking_duration() >= kMaxRedirectedPopDelay
+             ? make_rejection(kInterruptedPopError).encode_reply()
+             : std::string();
 }
 
 void GatewayClient::replace_request(SequenceNumber sequence, std::string_view bytes) {
@@ -521,22 +502,15 @@ bool GatewayClient::handle_reply_part(std::string_view part, std::uint64_t follo
   total_reply_bytes_ += part.size();
   if (is_discarding_reply_) return true;
   std::string& buffer = received_bytes_.get_tail();
-  const std::size_t missing_bytes = part.size() + following_bytes;
-  MemoryBudget* const budget = client_.get_port_executor().get_context().memory_budget;
-  if (budget != nullptr && partial_reply_bytes_ + missing_bytes > kReplyWindowBytes) {
-    if (partial_reply_bytes_ == 0 &&
-        std::cmp_greater(missing_bytes, budget->get_available_bytes(MemoryUse::kWrite))) {
-      budget->record_refusal();
+  if (partial_reply_bytes_ == 0) {
+    if (!try_reserve_reply(buffer, part.size() + following_bytes)) {
       is_discarding_reply_ = true;
       // Any other request may have had an effect, which an error would deny.
       if (!requests_[received_reply_count_].is_repeatable_read) client_.abort();
       return true;
     }
-    // The surplus lets the connection add other replies without a reallocation.
-    buffer.reserve(buffer.size() + missing_bytes + kReplyWindowBytes);
+    wake();  // The connection accounts for the whole reply when it wakes.
   }
-  // The connection accounts for the whole reply when it wakes.
-  if (partial_reply_bytes_ == 0) wake();
   buffer.append(part);
   partial_reply_bytes_ += part.size();
   announced_reply_bytes_ = following_bytes;
@@ -582,13 +556,14 @@ void GatewayClient::answer_first_request(std::string_view reply, std::string* st
   }
   if (request.may_block) [[unlikely]] {
     unresolved_reads_.erase(first_sequence_);
-    timeout_start_time_ = blocking_start_time_ = client_.get_port_executor().read_clock();
+    start_blocking_timeout();
   }
   sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
   request_bytes_.remove_prefix(request.byte_count);
   requests_.remove_prefix(1);
   resend_count_ = 0;
   ++first_sequence_;
+  client_.wake();
   if (has_failed_write) [[unlikely]] {
     forbid_all_messages();
   }
@@ -713,7 +688,7 @@ void GatewayClient::handle_stream_start() {
     gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
   }
   resolve_interrupted_read();
-  deduct_elapsed_time();
+  keep_blocking_deadline();
   if (client_.is_closing()) withhold_blocking_request();
   first_unsent_sequence_ = first_sequence_;
   messages_.clear();

@@ -146,7 +146,7 @@ class GatewayClient final : public RemoteChannel {
   void send_unblock();
   void handle_blocking(const Item& item);
   void resolve_interrupted_read();
-  void deduct_elapsed_time();
+  void keep_blocking_deadline();
   // Returns the reply that replaces `reply` to the oldest request, a timed pop, or an empty one.
   std::string make_late_pop_reply(std::string_view reply, bool is_retried) const;
   void replace_request(SequenceNumber sequence, std::string_view bytes);
@@ -187,10 +187,7 @@ class GatewayClient final : public RemoteChannel {
   SequenceNumber first_unsent_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
   SequenceNumber last_blocking_sequence_ = 0;  // This is the newest request with `may_block`.
-  // The timeout in the bytes of the oldest request with `may_block` counts from this time.
-  MonotonicTime timeout_start_time_;
-  MonotonicTime blocking_start_time_;     // Its original timeout counts from this time.
-  SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
+  SequenceNumber withheld_sequence_ = 0;       // Unless this is 0, no request is sent from it on.
   // These two are from the last unblock(), and apply to each resend of that request too.
   SequenceNumber unblocked_sequence_ = 0;
   std::optional<Failure> unblock_failure_;

@@ -23,6 +23,7 @@ inline constexpr SessionIndex kMaxSessionIndex = 1U << 24;
 // A session forwards nothing further while it has this many unanswered requests or bytes.
 inline constexpr std::size_t kMaxForwardedRequestCount = 4096;
 inline constexpr std::size_t kMaxForwardedRequestBytes = 4 * kMiB;
+inline constexpr std::size_t kMaxOverloadedRequestCount = 128;  // While its worker is overloaded.
 // The primary executes nothing for a session that has this many reply bytes without credit.
 inline constexpr std::size_t kReplyWindowBytes = 2 * kMiB;
 // Longer requests and replies are split, so that other sessions' items can pass between the parts.

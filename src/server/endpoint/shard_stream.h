@@ -1,0 +1,125 @@
+// This file defines how an endpoint's worker reaches one shard. Performs no I/O. Not thread-safe.
+// See docs/contributors/endpoints.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/topology.h"
+#include "server/endpoint/context_table.h"
+#include "server/endpoint/endpoint_stream.h"
+
+namespace keelkv::server {
+
+class EndpointStreams;
+
+// Identifies an EndpointChannel among those of its worker.
+using ChannelIndex = std::uint32_t;
+
+// Keeps one EndpointStream to its shard active. It replaces that stream when it ends, when its
+// relay is silent, and when a better relay has opened another. Each active stream has a new
+// attempt. All times are those of EndpointStreams::get_time().
+class ShardStream {
+ public:
+  ShardStream(EndpointStreams& streams, ShardId shard_id);
+  ~ShardStream();
+
+  ShardId get_shard_id() const { return shard_id_; }
+
+  // --- For the channels ---
+
+  // Returns null while no stream is active.
+  EndpointStream* find_stream() const { return stream_; }
+  // Returns 0 while no stream is active.
+  std::uint64_t get_attempt() const { return attempt_; }
+  // Returns whether no stream has been active for as long as a request may wait.
+  bool is_unavailable() const;
+  // Returns when the primary last reported a slow request.
+  Duration get_running_time() const { return running_time_; }
+  // Wakes the channel once a stream is active or has space.
+  void add_waiter(ChannelIndex index) { waiters_.push_back(index); }
+  // Precedes any use of a context. Precondition of both: a stream is active.
+  void prepare_context(ContextIndex index, std::uint64_t version) {
+    if (index >= contexts_.size() || contexts_[index].version != version) [[unlikely]] {
+      define_context(index);
+    }
+  }
+  // Precedes the first part of a request.
+  void begin_request(ContextIndex index, std::uint64_t context_version) {
+    ++request_count_;
+    prepare_context(index, context_version);
+  }
+  // A request that was begun on the active stream is answered or given up.
+  void end_request(ContextIndex index, shard::Stamp stamp) {
+    --request_count_;
+    ContextState& state = contexts_[index];
+    state.last_stamp = std::max(state.last_stamp, stamp);
+    if (state.reply_count++ == 0) [[unlikely]] {
+      list_context(index);
+    }
+  }
+  // A change of stream aborts a WATCH, so a voluntary one waits for a while.
+  void record_watch();
+
+  // --- For the worker's set ---
+
+  // `route` is null if the shard has been removed.
+  void set_route(const control::ShardRoute* route, const control::CopyAddress* gateway);
+  // Ends the active stream, so that the next has a higher attempt.
+  void restart_stream();
+  // Another shard's relay on `node_name` is silent.
+  void suspect_node(const std::string& node_name);
+  void wake_waiters();
+  // Detects silence, and opens and activates streams.
+  void update_relays();
+  void send_acknowledgements();
+  // Returns the longest delay until the next calls of these two, or nothing if none is needed.
+  std::optional<Duration> get_update_delay() const;
+
+ private:
+  class Relay;
+
+  // Describes a context on the active stream.
+  struct ContextState {
+    std::uint64_t version = 0;
+    // These describe the replies that no acknowledgement has covered.
+    std::size_t reply_count = 0;
+    shard::Stamp last_stamp = 0;
+    Duration first_reply_time{};
+    shard::Stamp acknowledged_end_stamp = 0;
+  };
+
+  void define_context(ContextIndex index);
+  void list_context(ContextIndex index);
+  // Returns whether the context needs no further acknowledgement.
+  bool acknowledge_context(ContextIndex index);
+  void detect_silence();
+  bool is_suspect(const Relay& relay) const;
+  bool may_leave_relay(const Relay& better_relay) const;
+  void activate_relay(Relay& relay);
+  void deactivate_relay();
+
+  EndpointStream* stream_ = nullptr;
+  std::uint64_t attempt_ = 0;
+  std::size_t request_count_ = 0;  // These are unanswered on `stream_`.
+  std::vector<ContextState> contexts_;
+  std::vector<ContextIndex> unacknowledged_contexts_;
+  EndpointStreams& streams_;
+  const ShardId shard_id_;
+  std::vector<std::unique_ptr<Relay>> relays_;  // The first is the best.
+  Relay* active_relay_ = nullptr;
+  std::vector<ChannelIndex> waiters_;
+  // Since this time, no relay has been both active and unsuspected.
+  std::optional<Duration> search_start_time_;
+  Duration interruption_time_;  // This is when the last active stream ended.
+  std::uint64_t received_count_ = 0;
+  Duration
+      silence_start_time_{};  // This is when `received_count_` last changed, or no reply was due.
+  Duration probe_time_{};
+  Duration running_time_ = -1h;
+  Duration watch_time_ = -1h;
+};
+
+}  // namespace keelkv::server

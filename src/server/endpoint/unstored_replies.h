@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "shard/origin.h"
+
+namespace keelkv::server {
+
+// Lists the replies of one routed connection that have no record, and that its router has not
+// acknowledged. If this endpoint fails, their requests execute again. So no later write of their
+// order may be sent, unless its receipt carries them. See BUG_SEND_BEHIND_UNSTORED_REPLY in
+// spec/outcomes.md.
+class UnstoredReplies {
+ public:
+  struct Entry {
+    shard::Stamp stamp = 0;
+    std::uint64_t attempt = 0;  // It is 0 if no shard has made the reply.
+    std::optional<Slot> slot;   // Without it, the request is ordered with all slots.
+  };
+
+  std::size_t get_count() const { return entries_.size(); }
+
+  // `ended_stream_count` is EndpointStreams::get_ended_stream_count().
+  void add_reply(const Entry& entry, std::uint64_t ended_stream_count) {
+    if (entries_.empty()) current_stream_count_ = ended_stream_count;
+    if (entry.attempt == 0 || !entry.slot) current_stream_count_.reset();
+    entries_.push_back(entry);
+  }
+
+  void acknowledge_replies(shard::Stamp last_stamp) {
+    std::erase_if(entries_, [=](const Entry& entry) { return entry.stamp <= last_stamp; });
+  }
+
+  // Returns whether `write` must wait for an acknowledgement.
+  bool delays_write(const Entry& write, bool has_total_order,
+                    std::uint64_t ended_stream_count) const {
+    if (!has_total_order && write.slot && current_stream_count_ == ended_stream_count) return false;
+    return std::ranges::any_of(entries_, [&](const Entry& entry) {
+      if (entry.stamp >= write.stamp) return false;
+      return entry.slot && entry.slot == write.slot ? entry.attempt != write.attempt
+                                                    : has_total_order || !entry.slot || !write.slot;
+    });
+  }
+
+ private:
+  std::vector<Entry> entries_;
+  // While this many streams have ended, each entry is from the active stream of its slot.
+  std::optional<std::uint64_t> current_stream_count_;
+};
+
+}  // namespace keelkv::server
