@@ -23,6 +23,13 @@ class RequestBuffer {
     total_bytes_ += bytes.size();
   }
 
+  // Works like append() without a copy. Precondition: get_size() is 0.
+  void adopt(std::string bytes) {
+    total_bytes_ += bytes.size();
+    bytes_ = std::move(bytes);
+    consumed_bytes_ = parsed_bytes_ = marked_bytes_ = 0;
+  }
+
   std::size_t get_size() const { return bytes_.size() - consumed_bytes_; }
   std::uint64_t get_total_bytes() const { return total_bytes_; }
   bool has_parsed_request() const { return parsed_bytes_ > consumed_bytes_; }

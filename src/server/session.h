@@ -60,6 +60,8 @@ class Session : protected shard::ReplyGate::Owner {
   const commands::CommandTable& get_command_table() const { return port_.get_context().commands; }
   // Returns null for a forwarded client.
   virtual ClientConnection* find_connection() { return nullptr; }
+  // Returns whether this is a primary's session for the requests of endpoints.
+  virtual bool is_endpoint_session() const { return false; }
   ClientInfo& get_info() { return info_; }
   const ClientInfo& get_info() const { return info_; }
   std::string describe_for_log() const;
@@ -162,6 +164,8 @@ class Session : protected shard::ReplyGate::Owner {
   // Returns true if a request that this copy does not execute at once will reach another copy
   // instead. It then waits.
   virtual bool try_reroute_request(shard::Admission admission) = 0;
+  // Unless this holds, a request that is too slow for the worker waits instead of starting.
+  virtual bool may_run_slow_request() const { return true; }
   // Returns whether the client has sent the current request before it could know that an earlier
   // write had failed. The request must then publish nothing.
   virtual bool follows_failed_write() const = 0;

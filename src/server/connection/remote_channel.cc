@@ -11,7 +11,6 @@ using commands::CommandSpec;
 
 namespace {
 
-// ForwardedClient::take_framing() consumes these without a reply.
 constexpr std::string_view kExecRequest = "*1\r\n$4\r\nEXEC\r\n";
 
 constexpr std::size_t kMaxRecordedWatchCount = 1024;

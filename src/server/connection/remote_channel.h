@@ -58,6 +58,9 @@ class RemoteChannel : public ShardChannel {
   virtual void free_empty_buffers() = 0;
   virtual std::size_t get_buffered_bytes() const = 0;
 
+  // Appends the requests that execute `queue` on a primary, from MULTI to EXEC, to `bytes`.
+  static void encode_block(const CommandQueue& queue, std::string& bytes);
+
  protected:
   static constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
   static constexpr std::string_view kReplyTooLargeError =
@@ -80,8 +83,6 @@ class RemoteChannel : public ShardChannel {
   bool accepts_block() const;
   // Returns false after writing the refusal of a SplitBlock that the user may not execute.
   bool check_split_block(const CommandQueue& queue);
-  // Appends the requests that execute `queue` on a primary, from MULTI to EXEC, to `bytes`.
-  static void encode_block(const CommandQueue& queue, std::string& bytes);
   // Returns whether the primary must report the keys that the command or block reads.
   bool is_tracked_script(const commands::CommandSpec& spec) const;
   bool has_tracked_script(const CommandQueue& queue) const;

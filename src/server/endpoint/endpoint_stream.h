@@ -78,6 +78,11 @@ class EndpointStream final : private Link::Receiver {
 
   // Defines `index` for the later requests. It may replace an earlier definition.
   void send_context(ContextIndex index, const RequestContext& context);
+  // An origin can expire on the shard once no context names it. Precondition: its clients are
+  // closed.
+  void release_context(ContextIndex index) {
+    send_item({.type = ItemType::kEndpointContext, .value = index});
+  }
   // Returns whether a request of `byte_count`, or its next part, may be sent now.
   bool has_space(std::size_t byte_count) {
     byte_count = std::min(byte_count, kMaxChunkBytes);

@@ -255,6 +255,7 @@ void ShardExecutor::publish_messages(shard::Dependency dependency) {
 
 void ShardExecutor::run_slow_request(const shard::Operation& operation,
                                      const AtomicRequest& request) {
+  if (!session_.may_run_slow_request()) return void(session_.postpone_request());
   // This check also ends a request that is interrupted again and again.
   if (!check_wait_limit()) return;
   const SlowStart start = start_slow_request(*this, operation, request, !is_request_slow_);

@@ -12,15 +12,9 @@ static_assert(kMaxLoggedReplyBytes + ((kMaxForwardedRequestCount + 4) * (kMaxVar
               shard::kMaxReceiptBytes);
 
 ForwardedClient::ForwardedClient(PrimaryStream& stream, SessionIndex index)
-    : Session(stream.get_port(), stream.get_port().allocate_session_id()),
-      stream_(stream),
-      index_(index) {
-  get_output().get_gate().set_receipt_source(*this);
-  // The gateway has applied the limits of the client's input, and its credit bounds the total.
-  get_input().set_limits({.max_bulk_bytes = SIZE_MAX / 2, .max_request_bytes = SIZE_MAX / 2});
-}
+    : PrimarySession(stream), index_(index) {}
 
-bool ForwardedClient::is_cancelled() const { return is_aborted_ || !stream_.is_serving(); }
+bool ForwardedClient::is_cancelled() const { return is_aborted_ || !get_stream().is_serving(); }
 
 bool ForwardedClient::has_credit() const {
   return total_reply_bytes_ - credited_reply_bytes_ + get_output().get_held_bytes() <
@@ -35,26 +29,24 @@ bool ForwardedClient::can_execute() const {
 
 // A gateway resends a request that is not in the log before its next fence.
 std::shared_ptr<const void> ForwardedClient::find_write_permit() const {
-  return stream_.get_lifetime();
+  return get_stream().get_lifetime();
 }
 
 void ForwardedClient::abort() {
   if (is_cancelled()) return;
   is_aborted_ = true;
-  stream_.send_item({ItemType::kCloseSession, index_, next_reply_sequence_});
-  stream_.schedule_client_removal(index_);
+  get_stream().send_item({ItemType::kCloseSession, index_, next_reply_sequence_});
+  get_stream().schedule_client_removal(index_);
 }
 
 bool ForwardedClient::try_reroute_request(shard::Admission admission) {
-  return admission == shard::Admission::kUnavailable && stream_.try_close_for_failover();
+  return admission == shard::Admission::kUnavailable && get_stream().try_close_for_failover();
 }
 
 // --- Turns ---
 
 void ForwardedClient::handle_wakeup() {
-  if (!late_input_.empty()) [[unlikely]] {
-    receive_requests(std::exchange(late_input_, {}));
-  }
+  receive_late_input();
   // A local gateway checks the memory budget at the first part of a large reply.
   if (get_executor().has_finished_slow_request()) [[unlikely]] {
     account_buffers();
@@ -72,19 +64,7 @@ void ForwardedClient::finish_turn(bool is_input_exhausted) {
 }
 
 void ForwardedClient::account_buffers() {
-  const std::size_t input_bytes = get_input().get_size();
-  const BufferUsage usage{
-      .input_bytes = input_bytes,
-      .unsent_bytes = get_output().get_held_bytes(),
-      .other_bytes = get_block_bytes() + backlog_bytes_ + unlogged_replies_.size(),
-      .pipeline_bytes = 2 * std::min(input_bytes, kMaxForwardedRequestBytes),
-      .has_waiting_requests = has_waiting_requests()};
-  if (!get_buffers().needs_update(usage.get_total_bytes())) [[likely]] {
-    return;
-  }
-  const BufferAccount::Excess excess = get_buffers().update_usage(usage, /*is_retry=*/false);
-  if (!is_cancelled()) enforce_buffer_limit(excess);
-  get_buffers().record_client_wait(waits_for_client(), get_port_executor().read_clock());
+  PrimarySession::account_buffers(backlog_bytes_ + unlogged_replies_.size());
 }
 
 bool ForwardedClient::waits_for_client() const {
@@ -104,7 +84,7 @@ bool ForwardedClient::handle_item(const Item& item) {
     case ItemType::kRequests:
       if (item.value > total_reply_bytes_) return false;
       acknowledge_replies(item.sequence, item.value);
-      item.payload.empty() ? wake() : receive_requests(item.payload);
+      item.payload.empty() ? wake() : handle_requests(item.payload);
       return true;
     case ItemType::kSessionState:
       return apply_state(item);
@@ -127,16 +107,10 @@ bool ForwardedClient::handle_item(const Item& item) {
   }
 }
 
-void ForwardedClient::receive_requests(std::string_view bytes) {
-  // A local gateway calls this during its connection's turn, which can share a batch with this one.
-  if (get_input().has_parsed_request() || !late_input_.empty()) [[unlikely]] {
-    late_input_ += bytes;
-    return wake();
-  }
+void ForwardedClient::handle_requests(std::string_view bytes) {
   get_port_executor().get_statistics().input_bytes += bytes.size();
-  append_input(bytes);
-  schedule_turn();
-  if (get_input().get_size() > kMaxWaitingInputBytes) account_buffers();
+  receive_requests(bytes);
+  if (get_input_bytes() > kMaxWaitingInputBytes) account_buffers();
 }
 
 void ForwardedClient::handle_unblock(const Item& item) {
@@ -154,12 +128,9 @@ bool ForwardedClient::apply_state(const Item& item) {
   user_name_ = std::move(state->user_name);
   user_id_ = state->user_id;
   apply_users();
-  // The gateway may have learned of a new user before this node.
   if (get_user() == nullptr && !has_pending_request()) {
     enter_state(RequestState::kExecuting);
-    enter_state(RequestState::kAuthorizing);
-    PortExecutor& port = get_port_executor();
-    port.confirm_users(get_id(), port.find_shard()->get_options().reply_timeout);
+    await_unknown_user();
   }
   get_reply().set_protocol(state->is_resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2);
   get_executor().get_environment().set_records_script_reads((item.value & kNeedsScriptReads) != 0);
@@ -195,8 +166,7 @@ void ForwardedClient::execute_checked_request(const ClientRequest& request,
                                               std::shared_ptr<CommandQueue> queue,
                                               MonotonicTime& now) {
   if (queue) [[unlikely]] {
-    is_writing_block_ = (queue->flags & kWriteFlags) != 0;
-    set_command_queue(std::move(queue));
+    adopt_block(std::move(queue));
   }
   forget_earlier_waits();
   const std::size_t reply_begin = begin_attempt(request.spec, now);
@@ -214,7 +184,6 @@ void ForwardedClient::execute_checked_request(const ClientRequest& request,
   schedule_turn();
 }
 
-// The users and the pause of this node can differ from those of the gateway.
 [[gnu::always_inline]] inline Dispatch ForwardedClient::dispatch_request(ClientRequest& request) {
   if (request.spec == nullptr) [[unlikely]] {
     return refuse_request(
@@ -224,13 +193,7 @@ void ForwardedClient::execute_checked_request(const ClientRequest& request,
   prepare_tracking();
   if ((spec.handler == nullptr || find_command_queue() != nullptr) && take_framing(request))
     return Dispatch::kQueued;
-  if (const auto dispatch = check_abandoned_pop(spec)) return *dispatch;
-  if (const auto dispatch = check_users(request)) return *dispatch;
-  if (get_user() == nullptr || !get_user()->is_unrestricted()) [[unlikely]] {
-    if (const auto error = check_permissions(spec, request.arguments))
-      return refuse_request(make_rejection(*error));
-  }
-  if (const auto dispatch = check_pause(spec)) return *dispatch;
+  if (const auto dispatch = check_request(request)) return *dispatch;
   if (!locate_request(request)) return refuse_request(make_rejection(kCrossSlotError));
   return submit_request(request);
 }
@@ -251,57 +214,33 @@ void ForwardedClient::execute_checked_request(const ClientRequest& request,
 
 [[gnu::always_inline]] inline void ForwardedClient::prepare_tracking() {
   // A gateway that is the primary applies no receipts, from which it could learn who wrote a key.
-  if (PortExecutor& port = stream_.get_port();
-      port.get_tracking().has_trackers() && !stream_.is_remote()) [[unlikely]] {
+  if (PortExecutor& port = get_stream().get_port();
+      port.get_tracking().has_trackers() && !get_stream().is_remote()) [[unlikely]] {
     port.get_gateway().attribute_changes(index_, executing_sequence_, get_id());
   }
-  if (reports_expiry_ && !initial_expiry_count_) [[unlikely]] {
-    initial_expiry_count_ = find_expiry_count().value_or(0);
+  if (reports_expiry_) [[unlikely]] {
+    start_expiry_count();
   }
 }
 
 bool ForwardedClient::take_framing(const ClientRequest& request) {
-  const commands::CommandSpec& spec = *request.spec;
-  if (find_command_queue() != nullptr) {
-    if (spec.has_flag(kExecutesQueue)) return false;
-    std::optional<Slot> slot;
-    merge_key_slots(spec, request.arguments, slot);
-    get_command_queue().add_command(spec, request.arguments, slot);
-    is_writing_block_ |= spec.has_flag(kWriteFlags);
-  } else if (spec.has_flag(kHasToken)) {
-    return false;
-  } else if (spec.name == "multi") {
-    set_command_queue(std::make_shared<CommandQueue>());
-    is_writing_block_ = false;
-  } else {
-    get_watches().clear();
-  }
+  if (take_block_command(request)) return true;
+  if (find_command_queue() != nullptr || request.spec->has_flag(kHasToken)) return false;
+  get_watches().clear();
   return true;
 }
 
 void ForwardedClient::claim_messages(const shard::Dependency& dependency) {
-  MessageOutbox& outbox = stream_.get_port().get_outbox();
-  for (Message& message : outbox.take_messages()) {
-    if (message.scope == MessageScope::kPort) {
-      outbox.add_message(std::move(message));
-    } else if (!dependency.was_undone) {
-      get_output().add_message_bytes(message.channel.size() + message.payload.size());
-      messages_[executing_sequence_].push_back(std::move(message));
-    }
-  }
+  std::vector<Message> messages;
+  take_published_messages(dependency, messages);
+  if (!messages.empty())
+    std::ranges::move(messages, std::back_inserter(messages_[executing_sequence_]));
 }
 
 void ForwardedClient::report_script_reads(const ScriptReads& reads) {
   if (is_cancelled()) return;
   const Lsn lsn = get_port_executor().find_shard()->get_applied_lsn();
   send_item({ItemType::kScriptReads, index_, executing_sequence_, lsn, encode(reads)});
-}
-
-std::optional<std::uint64_t> ForwardedClient::find_expiry_count() const {
-  const shard::Shard& shard = *stream_.get_port().find_shard();
-  if (shard.is_offloaded() || shard.find_database() == nullptr) return std::nullopt;
-  const store::DatabaseStatistics statistics = shard.find_database()->get_statistics();
-  return statistics.expired_key_count + statistics.expired_field_count;
 }
 
 // --- Receipts ---
@@ -328,8 +267,7 @@ void ForwardedClient::finish_request(std::size_t reply_begin) {
   if (!sequences_behind_failed_write_.empty()) [[unlikely]] {
     sequences_behind_failed_write_.erase(sequence);
   }
-  if (initial_expiry_count_ && std::exchange(initial_expiry_count_, {}) != find_expiry_count() &&
-      !is_cancelled()) [[unlikely]] {
+  if (finish_expiry_count() && !is_cancelled()) [[unlikely]] {
     send_item({ItemType::kExpiry, index_, sequence});
   }
   if (!std::exchange(has_logged_request_, false)) keep_unlogged_reply(sequence, reply);
@@ -338,11 +276,7 @@ void ForwardedClient::finish_request(std::size_t reply_begin) {
 void ForwardedClient::record_failure(const Failure& failure) {
   if (!failure.loses_valid_write()) return;
   if (reports_failures_) failures_.insert_or_assign(executing_sequence_, failure);
-  const commands::CommandSpec& spec = *get_last_command();
-  const bool may_write =
-      spec.has_flag(kExecutesQueue) ? is_writing_block_ : spec.has_flag(kWriteFlags);
-  if (may_write && failure.outcome != Outcome::kBehindFailedWrite)
-    failed_end_sequence_ = executing_sequence_ + 1;
+  if (is_failed_write(failure)) failed_end_sequence_ = executing_sequence_ + 1;
 }
 
 void ForwardedClient::keep_unlogged_reply(SequenceNumber sequence, std::string_view reply) {
@@ -379,7 +313,7 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
   // The gateway cannot repeat a read of a key that another client's forked write has locked.
   if (carried_bytes_ < unlogged_replies_.size() &&
       (get_request_state() == RequestState::kRunning ||
-       stream_.get_port().find_shard()->get_slow_command_runner().has_open_group()) &&
+       get_stream().get_port().find_shard()->get_slow_command_runner().has_open_group()) &&
       !reach_injection_point("bug_repeat_read_before_forked_write")) {
     carried_bytes_ = unlogged_replies_.size();
   }
@@ -389,7 +323,7 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
   const char* const end =
       store_varint(store_varint(store_varint(header, index_), executing_sequence_), reply.size());
   const auto header_bytes = static_cast<std::size_t>(end - header);
-  shard::append_receipt_header(output, stream_.get_fence_lsn(),
+  shard::append_receipt_header(output, get_stream().get_fence_lsn(),
                                header_bytes + reply.size() + carried_bytes_);
   output.append(header, header_bytes).append(reply);
   if (unlogged_replies_.empty()) return;
@@ -401,33 +335,17 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
 
 void ForwardedClient::send_replies() {
   if (is_cancelled()) return;
-  shard::ReplyGate& gate = get_output().get_gate();
-  // The gateway keeps a resolved request across failovers, so the state that it shows must commit.
-  const BlockedCommand* const command = get_executor().find_blocked_command();
-  const bool is_resolved = command != nullptr && command->has_replaced_arguments();
-  if (!gate.is_empty()) gate.release_replies(*this, stream_.may_offer() && !is_resolved);
+  release_replies();
   if (!backlog_.empty()) [[unlikely]] {
     send_backlog(/*must_send_all=*/false);
   }
-  if (!gate.is_empty()) return;
+  if (!get_output().get_gate().is_empty()) return;
   if ((is_blocked() || has_abandoned_pop()) &&
       std::exchange(blocked_sequence_, executing_sequence_) != executing_sequence_) [[unlikely]] {
-    report_blocking();
+    send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U,
+               encode_resolved_request()});
   }
   if (backlog_.empty()) get_output().forget_released_replies();
-}
-
-void ForwardedClient::report_blocking() {
-  const BlockedCommand* const command = get_executor().find_blocked_command();
-  const shard::Dependency& dependency = get_output().get_last_dependency();
-  std::string resolved_request;
-  if (command != nullptr && command->has_replaced_arguments() &&
-      (dependency.lsn == 0 ||
-       get_port_executor().find_shard()->get_commit_tracker().is_committed(dependency))) {
-    resp::ReplyWriter(resolved_request).write_bulk_string_array(command->get_request().arguments);
-  }
-  send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U,
-             resolved_request});
 }
 
 // The gate has passed on all earlier replies.
@@ -443,12 +361,10 @@ void ForwardedClient::send_final_replies() {
   send_backlog(/*must_send_all=*/true);
 }
 
-bool ForwardedClient::try_offer(Lsn lsn) { return stream_.try_offer(lsn); }
-
 void ForwardedClient::consume_reply(std::string_view reply, Lsn uncommitted_lsn,
                                     std::string* storage) {
   const SequenceNumber sequence = next_reply_sequence_++;
-  stream_.report_commit();
+  get_stream().report_commit();
   if (!messages_.empty() && messages_.begin()->first == sequence) [[unlikely]] {
     send_item({ItemType::kMessages, index_, sequence, 0, encode(messages_.begin()->second)});
     messages_.erase(messages_.begin());
@@ -475,8 +391,8 @@ void ForwardedClient::consume_ungated_replies(std::string_view replies) {
 
 void ForwardedClient::send_item(const Item& item, std::string* storage) {
   if (backlog_.empty() && item.payload.size() <= kMaxChunkBytes &&
-      stream_.has_space(index_, item.payload.size())) [[likely]] {
-    return stream_.send_item(item);
+      get_stream().has_space(index_, item.payload.size())) [[likely]] {
+    return get_stream().send_item(item);
   }
   std::string payload = storage != nullptr && item.payload.size() > kMaxChunkBytes
                             ? std::exchange(*storage, {})
@@ -497,8 +413,8 @@ void ForwardedClient::send_backlog(bool must_send_all) {
       item.value = item.payload.size() - kMaxChunkBytes;
       item.payload = item.payload.substr(0, kMaxChunkBytes);
     }
-    if (!must_send_all && !stream_.has_space(index_, item.payload.size())) return;
-    stream_.send_item(item);
+    if (!must_send_all && !get_stream().has_space(index_, item.payload.size())) return;
+    get_stream().send_item(item);
     queued.sent_bytes += item.payload.size();
     if (is_part) continue;
     backlog_bytes_ -= queued.payload.size();

@@ -11,18 +11,12 @@
 #include <vector>
 
 #include "base/fifo_buffer.h"
+#include "server/forwarding/primary_session.h"
 #include "server/forwarding/protocol.h"
-#include "server/session.h"
-#include "shard/receipt.h"
-#include "shard/reply_gate.h"
 
 namespace keelkv::server {
 
-class PrimaryStream;
-
-class ForwardedClient final : public Session,
-                              private shard::ReceiptSource,
-                              private shard::ReplyGate::Consumer {
+class ForwardedClient final : public PrimarySession {
  public:
   ForwardedClient(PrimaryStream& stream, SessionIndex index);
 
@@ -38,9 +32,7 @@ class ForwardedClient final : public Session,
   // --- For the client's connection, if that is on the same port ---
 
   // Returns whether no earlier request is waiting, and the next may execute.
-  bool is_ready() const {
-    return get_input().get_size() == 0 && late_input_.empty() && !is_waiting() && can_execute();
-  }
+  bool is_ready() const { return get_input_bytes() == 0 && !is_waiting() && can_execute(); }
   // The client has the replies before `end_sequence`. See ItemType::kRequests.
   void acknowledge_replies(SequenceNumber end_sequence, std::uint64_t credited_bytes) {
     credited_reply_bytes_ = credited_bytes;
@@ -65,9 +57,6 @@ class ForwardedClient final : public Session,
     return acknowledged_end_sequence_ < failed_end_sequence_ ||
            sequences_behind_failed_write_.contains(executing_sequence_);
   }
-  Failure make_publisher_failure() const override {
-    return {Outcome::kBehindFailedWrite, std::string(kPublisherRefusalError)};
-  }
   void claim_messages(const shard::Dependency& dependency) override;
   void report_script_reads(const ScriptReads& reads) override;
   std::shared_ptr<const void> find_write_permit() const override;
@@ -90,7 +79,6 @@ class ForwardedClient final : public Session,
   // Session
   MoveCheck make_move_check() const override { return move_check_; }
   bool waits_for_client() const override;
-  BufferAccount::Progress measure_progress() const override { return {0, get_input().get_size()}; }
   void disconnect_at_limit() override { abort(); }
 
   // shard::ReplyGate::Owner
@@ -102,7 +90,6 @@ class ForwardedClient final : public Session,
   // shard::ReplyGate::Consumer
   void consume_reply(std::string_view reply, Lsn uncommitted_lsn, std::string* storage) override;
   void consume_ungated_replies(std::string_view replies) override;
-  bool try_offer(Lsn lsn) override;
 
   // Once this is true, nothing more of this client may enter the log.
   bool is_cancelled() const;
@@ -114,34 +101,27 @@ class ForwardedClient final : public Session,
   void handle_unblock(const Item& item);
   Dispatch dispatch_request(ClientRequest& request);
   Dispatch submit_request(const ClientRequest& request);
-  void receive_requests(std::string_view bytes);
+  void handle_requests(std::string_view bytes);
   void prepare_tracking();
-  // Returns true after consuming UNWATCH, MULTI or a command of a block. The gateway has checked
-  // and answered those, and EXEC checks the permissions again.
+  // Returns true after consuming UNWATCH, MULTI or a command of a block.
   bool take_framing(const ClientRequest& request);
   void record_failure(const Failure& failure);
   void keep_unlogged_reply(SequenceNumber sequence, std::string_view reply);
   // Sends the replies that may leave. Call it after each turn and each wakeup.
   void send_replies();
-  void report_blocking();
   void account_buffers();
-  // Returns the total of the shard's expired keys and fields, unless another thread has the shard.
-  std::optional<std::uint64_t> find_expiry_count() const;
   std::size_t get_max_logged_reply_bytes() const;
   void drop_acknowledged_replies(SequenceNumber end_sequence);
   // `storage` is null, or ends with the item's payload and may be moved from.
   void send_item(const Item& item, std::string* storage = nullptr);
   void send_backlog(bool must_send_all);
 
-  PrimaryStream& stream_;
   const SessionIndex index_;
   bool has_logged_request_ = false;
   bool is_aborted_ = false;
   bool has_input_ended_ = false;
   bool reports_expiry_ = false;
   bool reports_failures_ = false;
-  bool is_writing_block_ = false;  // The current EXEC has a command that may write.
-  std::optional<std::uint64_t> initial_expiry_count_;  // This is from the start of the request.
   SequenceNumber executing_sequence_ = 0;
   SequenceNumber next_reply_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
@@ -163,8 +143,6 @@ class ForwardedClient final : public Session,
   std::map<SequenceNumber, std::vector<Message>> messages_;
   std::map<SequenceNumber, Failure> failures_;  // These describe replies that have yet to leave.
   MoveCheck move_check_;
-  std::string
-      late_input_;  // This has arrived while the scheduler had parsed requests of the input.
   std::string user_name_;
   std::uint64_t user_id_ = 0;
 };

@@ -59,9 +59,15 @@ void Gateway::remove_client(SessionIndex index, SequenceNumber next_sequence) {
   // The primary's last item about the session may name `next_sequence`.
   sessions_[index] = {.next_sequence = next_sequence + 1};
   free_indexes_.push_back(index);
-  if (has_clients()) return;
-  waiting_since_.reset();
+  if (get_client_count() > 0) return;
+  if (!relays_.has_held_items()) waiting_since_.reset();
   is_interrupted_ = false;
+}
+
+void Gateway::accept_endpoint_stream(Link& link, StreamNumber number) {
+  relay_arrival_time_ = port_.read_clock();
+  relays_.accept_stream(link, number);
+  if (state_ == State::kClosed) port_.schedule_deferred_work();
 }
 
 bool Gateway::has_unanswered_request() const {
@@ -79,13 +85,15 @@ void Gateway::wake_blocked_clients() const {
 void Gateway::update_stream() {
   next_update_time_ = MonotonicTime::max();
   if (state_ != State::kClosed && is_stream_outdated()) end_lost_stream();
-  if (!has_clients() || (is_active() && durability_waiters_.empty())) return;
+  if (!has_clients() || (is_active() && !awaits_durability())) return;
   const MonotonicTime now = port_.read_clock();
   if (state_ == State::kClosed && now >= next_open_time_) open_stream();
   try_activate_stream();
   apply_timeout(now);
   const bool is_urgent =
-      state_ == State::kClosed && waiting_since_ && now < *waiting_since_ + get_timeout();
+      state_ == State::kClosed &&
+      now < std::max(waiting_since_.value_or(MonotonicTime::min()), relay_arrival_time_) +
+                get_timeout();
   next_update_time_ = now + (is_urgent ? kUrgentRetryInterval : kIdleRetryInterval);
 }
 
@@ -144,16 +152,18 @@ void Gateway::try_activate_stream() {
   });
   visit_clients(&GatewayClient::handle_stream_start);
   is_interrupted_ = false;
+  relays_.handle_stream_start();
 }
 
 void Gateway::end_stream() {
   detach_local_stream();
   if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(stream_number_);
   state_ = State::kClosed;
-  is_interrupted_ = has_clients();
+  relays_.handle_stream_end();
+  is_interrupted_ = get_client_count() > 0;
   offer_ = {};
   // The outcomes of the requests in flight now come from the log alone.
-  if (!has_clients() || reach_injection_point("bug_end_trim_delay_with_stream"))
+  if (get_client_count() == 0 || reach_injection_point("bug_end_trim_delay_with_stream"))
     port_.find_shard()->get_log_session().set_gateway(false);
   port_.find_shard()->get_log_session().set_needs_acknowledgements(false);
   wake_room_waiters();
@@ -178,6 +188,7 @@ void Gateway::handle_copy_change() {
   handle_log_gap();
   if (state_ != State::kClosed) end_stream();
   visit_clients(&GatewayClient::fail_requests);
+  relays_.close_relays();
   active_fence_lsn_ = 0;
   waiting_since_.reset();
 }
@@ -199,7 +210,7 @@ bool Gateway::try_wait_for_stream() {
 }
 
 void Gateway::apply_timeout(MonotonicTime now) {
-  if (!durability_waiters_.empty() && !waiting_since_) waiting_since_ = now;
+  if (awaits_durability() && !waiting_since_) waiting_since_ = now;
   if (!waiting_since_ || now < *waiting_since_ + get_timeout()) return;
   if (is_active()) end_stream();
   visit_clients(&GatewayClient::fail_requests);
@@ -247,6 +258,10 @@ void Gateway::handle_link_close() {
 }
 
 bool Gateway::handle_item(const Item& item) {
+  if (is_endpoint_item(item.type)) {
+    if (is_active()) relays_.handle_item(item);
+    return is_active();
+  }
   switch (item.type) {
     case ItemType::kStreamOpened:
       if (state_ != State::kOpening) return false;
@@ -299,6 +314,10 @@ void Gateway::handle_member_acknowledgement() {
 
 void Gateway::wait_for_durability(SessionIndex index) {
   durability_waiters_.push_back(index);
+  start_durability_timeout();
+}
+
+void Gateway::start_durability_timeout() {
   if (next_update_time_ != MonotonicTime::max()) return;
   next_update_time_ = port_.read_clock() + kIdleRetryInterval;
   port_.schedule_next_timeout();
@@ -308,6 +327,7 @@ void Gateway::advance_durable_lsn(Lsn lsn) {
   if (lsn <= durable_lsn_ || !is_active()) return;
   durable_lsn_ = lsn;
   waiting_since_.reset();
+  if (relays_.has_held_items()) relays_.release_durable_items();
   released_waiters_.swap(durability_waiters_);
   for (const SessionIndex index : released_waiters_) {
     if (GatewayClient* client = find_client(index)) client->release_durable_replies();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "log/client/log_session.h"
+#include "server/endpoint/relay_set.h"
 #include "server/forwarding/link.h"
 #include "server/forwarding/primary_stream.h"
 #include "shard/receipt.h"
@@ -49,7 +50,9 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   void wake_room_waiters() { handle_link_space(); }
 
   std::size_t get_client_count() const { return sessions_.size() - free_indexes_.size(); }
-  bool has_clients() const { return get_client_count() > 0; }
+  bool has_clients() const { return get_client_count() > 0 || !relays_.is_empty(); }
+  // Relays the endpoint stream `number` of `link`.
+  void accept_endpoint_stream(Link& link, StreamNumber number);
   bool has_unanswered_request() const;
   // Call this when another copy may have become the gateway of a view.
   void wake_blocked_clients() const;
@@ -84,7 +87,7 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   std::uint64_t get_open_count() const { return open_count_; }
   // Returns whether a new request may wait for an active stream, and starts the timeout if so.
   bool try_wait_for_stream();
-  // These two require is_active(). After has_space() has returned false, the client is woken.
+  // These three require is_active(). After has_space() has returned false, the client is woken.
   void send_item(const Item& item) {
     local_stream_ != nullptr ? link_->deliver_item(*local_stream_, item)
                              : link_->send_item(stream_number_, item);
@@ -92,6 +95,9 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
     if (bytes_until_probe_ < 0) [[unlikely]] {
       send_probe();
     }
+  }
+  void send_deferrable_item(const Item& item) {
+    local_stream_ != nullptr ? send_item(item) : link_->send_deferrable_item(stream_number_, item);
   }
   bool has_space(SessionIndex index, std::size_t byte_count);
   // Returns the limit of one client's unanswered requests.
@@ -107,6 +113,8 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   Lsn get_commit_lsn() const { return commit_lsn_; }
   // Calls release_durable_replies() of the client when get_durable_lsn() advances.
   void wait_for_durability(SessionIndex index);
+  // Ends the stream unless get_durable_lsn() advances in time.
+  void start_durability_timeout();
 
   // shard::ReceiptListener
   void handle_receipt(const shard::Receipt& receipt, const Context& context) override;
@@ -138,6 +146,9 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   void visit_clients(Visit visit) const;
   GatewayClient* find_client(std::uint64_t index) const {
     return index < sessions_.size() ? sessions_[index].client : nullptr;
+  }
+  bool awaits_durability() const {
+    return !durability_waiters_.empty() || relays_.has_held_items();
   }
   bool is_stream_outdated() const;
   void open_stream();
@@ -182,7 +193,9 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   MonotonicTime next_open_time_ = MonotonicTime::min();
   // This is when requests began to wait, for a stream or for durability.
   std::optional<MonotonicTime> waiting_since_;
+  MonotonicTime relay_arrival_time_ = MonotonicTime::min();
   GatewayStatistics statistics_;
+  RelaySet relays_{*this};
 };
 
 }  // namespace keelkv::server

@@ -21,14 +21,18 @@ StreamNumber Link::open_stream(const Item& item, Receiver& receiver) {
   return number;
 }
 
+bool Link::detach_receiver(StreamNumber number) {
+  get_cache_entry(number) = {};
+  return receivers_.erase(number) > 0;
+}
+
 void Link::close_stream(StreamNumber number) {
-  receivers_.erase(number);
-  last_receiver_ = {};
+  detach_receiver(number);
   send_item(number, {.type = ItemType::kCloseStream});
 }
 
 void Link::send_deferrable_item(StreamNumber number, const Item& item) {
-  if (output_.empty()) schedule_deferred_flush();
+  if (output_.empty() && !has_urgent_item_) schedule_deferred_flush();
   append_item(number, item);
 }
 
@@ -66,14 +70,15 @@ Status Link::handle_frame(std::string_view frame) {
     item.sequence = reader.read_varint();
     item.value = reader.read_varint();
     item.payload = reader.read_string();
-    if (number != last_receiver_.first) {
+    CacheEntry& cache_entry = get_cache_entry(number);
+    if (cache_entry.first != number) [[unlikely]] {
       const auto entry = receivers_.find(number);
-      last_receiver_ = {number, entry == receivers_.end() ? nullptr : entry->second};
+      cache_entry = entry == receivers_.end() ? CacheEntry() : *entry;
     }
     // A stream that this end has closed may still have items in flight.
-    const bool is_valid = !reader.has_failed() && (last_receiver_.second != nullptr
-                                                       ? last_receiver_.second->handle_item(item)
-                                                       : accept_stream(number, item));
+    const bool is_valid = !reader.has_failed() &&
+                          (cache_entry.second != nullptr ? cache_entry.second->handle_item(item)
+                                                         : accept_stream(number, item));
     if (!is_valid) {
       return make_error(ErrorCode::kCorruption, "stream {} has an invalid item of type {}", number,
                         std::to_underlying(item.type));
@@ -93,15 +98,16 @@ bool Link::accept_stream(StreamNumber number, const Item& item) {
     return true;
   }
   if (!acceptor_ || number % 2 == next_number_ % 2) return false;
-  last_receiver_ = {};
   if (!acceptor_(*this, number, static_cast<ShardId>(item.value), request)) close_stream(number);
   return true;
 }
 
+// The end of one stream can close others of this link.
 void Link::close_streams() {
-  last_receiver_ = {};
-  for (const auto& [number, receiver] : std::exchange(receivers_, {}))
-    receiver->handle_link_close();
+  has_urgent_item_ = needs_space_ = true;  // This prevents the calls of a subclass.
+  for (const auto& [number, receiver] : auto(receivers_)) {
+    if (detach_receiver(number)) receiver->handle_link_close();
+  }
   output_.clear();
   queued_bytes_ = 0;
   needs_space_ = has_urgent_item_ = false;

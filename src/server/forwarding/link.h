@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/container/flat_map.hpp>
 #include <functional>
 #include <string>
@@ -89,14 +90,14 @@ class Link {
   void close_streams();
 
  protected:
-  // Passes the items since the last call to `send_frame(std::string_view)`.
+  // Passes the items since the last call to `send_frame(std::string&)`, which may swap it.
   template <typename SendFrame>
   void flush_items(const SendFrame& send_frame) {
     if (output_.empty()) return;
     has_urgent_item_ = false;
     // A transport within the process may call send_item() meanwhile.
     output_.swap(sent_frame_);
-    send_frame(std::string_view(sent_frame_));
+    send_frame(sent_frame_);
     sent_frame_.clear();
     if (sent_frame_.capacity() > kMiB) sent_frame_.shrink_to_fit();
   }
@@ -106,6 +107,8 @@ class Link {
   bool needs_space() const { return needs_space_; }
 
  private:
+  using CacheEntry = std::pair<StreamNumber, Receiver*>;
+
   static constexpr std::size_t kMaxSmallPayloadBytes = 16 * kKiB;
   static constexpr std::size_t kMaxBytesBeforeLargePayload = 256 * kKiB;
   static constexpr std::size_t kMaxBytesBeforeSmallPayload = 8 * kMiB;
@@ -116,19 +119,24 @@ class Link {
 
   StreamNumber open_stream(const Item& item, Receiver& receiver);
   void append_item(StreamNumber number, const Item& item, std::string_view prefix = {});
+  CacheEntry& get_cache_entry(StreamNumber number) {
+    return receiver_cache_[number % receiver_cache_.size()];
+  }
+  // Returns whether the stream had a receiver.
+  bool detach_receiver(StreamNumber number);
   bool accept_stream(StreamNumber number, const Item& item);
 
   const Acceptor acceptor_;
   boost::container::flat_map<StreamNumber, Receiver*> receivers_;
   StreamNumber first_woken_number_ = 0;
   StreamNumber next_number_;
-  // This caches the last lookup in `receivers_`. No stream has the number 0.
-  std::pair<StreamNumber, Receiver*> last_receiver_;
   std::string output_;
   std::string sent_frame_;
   std::size_t queued_bytes_ = 0;
   bool needs_space_ = false;
   bool has_urgent_item_ = false;  // `output_` has an item that is not deferrable.
+  // The items of endpoint streams alternate between all of them. No stream has the number 0.
+  std::array<CacheEntry, 256> receiver_cache_{};
 };
 
 }  // namespace keelkv::server

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/injection.h"
+#include "server/endpoint/endpoint_executor.h"
 #include "server/executor/port_executor.h"
 #include "server/forwarding/forwarded_client.h"
 
@@ -22,6 +23,7 @@ PrimaryStream::PrimaryStream(PortExecutor& port, Link& link, StreamNumber number
 PrimaryStream::~PrimaryStream() {
   detach_local_gateway();
   if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(number_);
+  endpoint_executor_.reset();
 }
 
 void PrimaryStream::detach_local_gateway() {
@@ -49,6 +51,7 @@ bool PrimaryStream::update() {
     for (const auto& client : clients_) {
       if (client) client->send_final_replies();
     }
+    if (endpoint_executor_) endpoint_executor_->send_final_replies();
     return false;
   }
   if (!is_open_) {
@@ -59,6 +62,7 @@ bool PrimaryStream::update() {
     if (find_client(index) == nullptr || !clients_[index]->is_aborted()) continue;
     clients_[index].reset();
   }
+  if (endpoint_executor_) endpoint_executor_->update();
   return true;
 }
 
@@ -70,11 +74,12 @@ bool PrimaryStream::is_failover_pending() const {
 
 bool PrimaryStream::try_close_for_failover() {
   if (!is_failover_pending()) return false;
-  if (link_ != nullptr) close();
+  close();
   return true;
 }
 
 void PrimaryStream::close() {
+  if (link_ == nullptr) return;
   link_->close_stream(number_);
   handle_link_close();
 }
@@ -124,6 +129,10 @@ bool PrimaryStream::try_offer(Lsn lsn) {
 }
 
 bool PrimaryStream::handle_item(const Item& item) {
+  if (is_endpoint_item(item.type) && is_open_) {
+    if (!endpoint_executor_) endpoint_executor_ = std::make_unique<EndpointExecutor>(*this);
+    return endpoint_executor_->handle_item(item);
+  }
   if (item.type == ItemType::kCloseStream) {
     close();
     return true;
@@ -157,6 +166,7 @@ void PrimaryStream::handle_link_space() {
   for (const SessionIndex index : std::exchange(space_waiters_, {})) {
     if (ForwardedClient* client = find_client(index)) client->wake();
   }
+  if (endpoint_executor_) endpoint_executor_->schedule_backlogs();
 }
 
 void PrimaryStream::handle_link_close() {
@@ -174,6 +184,7 @@ void PrimaryStream::apply_users() {
   for (const auto& client : clients_) {
     if (client) client->apply_users();
   }
+  if (endpoint_executor_) endpoint_executor_->apply_users();
 }
 
 void PrimaryStream::send_event(const Message& event) {
@@ -184,7 +195,11 @@ void PrimaryStream::send_event(const Message& event) {
 }
 
 bool PrimaryStreams::accept_stream(Link& link, StreamNumber number, const StreamRequest& request) {
-  if (port_.find_shard() == nullptr || request.is_from_endpoint) return false;
+  if (port_.find_shard() == nullptr) return false;
+  if (request.is_from_endpoint) {
+    port_.get_gateway().accept_endpoint_stream(link, number);
+    return true;
+  }
   // Destroying the predecessor cancels its work, so that no record of it can follow the new fence.
   std::unique_ptr<PrimaryStream>& stream = streams_[request.node_name];
   if (stream && reach_injection_point("bug_keep_replaced_stream")) {

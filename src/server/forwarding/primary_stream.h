@@ -13,6 +13,7 @@
 
 namespace keelkv::server {
 
+class EndpointExecutor;
 class ForwardedClient;
 class Gateway;
 class PortExecutor;
@@ -54,7 +55,11 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   // Ends the stream and returns true if this primary is about to be replaced. The gateway then
   // sends the unanswered requests to the successor.
   bool try_close_for_failover();
+  void close();
+  bool has_link() const { return link_ != nullptr; }
   void send_item(const Item& item);
+  // After this has returned false, the endpoints' backlogs are sent.
+  bool has_link_space(std::size_t byte_count) { return has_link() && link_->has_space(byte_count); }
   // After this has returned false, the client is woken.
   bool has_space(SessionIndex index, std::size_t byte_count);
   // Precedes replies, so that the gateway knows which state they may show.
@@ -76,7 +81,6 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
 
   bool is_in_term() const;
   bool is_failover_pending() const;
-  void close();
   void detach_local_gateway();
   void advance_fence();
 
@@ -96,6 +100,7 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   std::vector<std::unique_ptr<ForwardedClient>> clients_;  // The vector is indexed by session.
   std::vector<SessionIndex> space_waiters_;
   std::vector<SessionIndex> aborted_indexes_;
+  std::unique_ptr<EndpointExecutor> endpoint_executor_;  // The first relay creates it.
 };
 
 // The streams of one copy, at most one for each gateway.
@@ -103,7 +108,7 @@ class PrimaryStreams {
  public:
   explicit PrimaryStreams(PortExecutor& port) : port_(port) {}
 
-  // Returns false if the port has no copy.
+  // Returns false if the port has no copy. The copy's gateway gets the stream of an endpoint.
   bool accept_stream(Link& link, StreamNumber number, const StreamRequest& request);
   // Call this as deferred work, and after every change of the copy's state.
   void update_streams();

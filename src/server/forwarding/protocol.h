@@ -111,7 +111,7 @@ enum class ItemType : std::uint8_t {
   kCloseRelay,
 
   // --- From the endpoint ---
-  kEndpointContext,  // `payload` is the RequestContext with the index `value`.
+  kEndpointContext,  // `payload` is empty, or the RequestContext with the index `value`.
   // `payload` is a RequestHeader and RESP bytes. `sequence` is the tag, and `value` the client's
   // ID.
   kEndpointRequest,

@@ -1,5 +1,7 @@
 #include "server/forwarding/worker_links.h"
 
+#include <mutex>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/backend.h"
@@ -73,6 +75,58 @@ class WorkerLinks::LocalLink final : public QueuedLink {
   }
 
   const std::unique_ptr<LocalLink>& other_end_;
+};
+
+// Represents one end of the link between two workers of a process. Only endpoint streams use it,
+// and their credit bounds its queue.
+class WorkerLinks::WorkerLink final : public QueuedLink {
+ public:
+  WorkerLink(WorkerLinks& links, std::size_t peer_index)
+      : QueuedLink(links,
+                   links.worker_.get_index() < peer_index ? End::kConnecting : End::kAccepting),
+        worker_(links.worker_),
+        peer_index_(peer_index) {}
+
+  void receive_items() {
+    if (!inbox_.has_items.load(std::memory_order_acquire)) return;
+    {
+      const std::lock_guard lock(inbox_.mutex);
+      received_frame_.swap(inbox_.frame);
+      inbox_.has_items.store(false, std::memory_order_relaxed);
+    }
+    const Status status = handle_frame(received_frame_);
+    KEELKV_CHECK(status, "{}", status.error().message);
+    received_frame_.clear();
+    if (received_frame_.capacity() > kMiB) received_frame_.shrink_to_fit();
+  }
+
+ private:
+  // The other end's thread appends to this.
+  struct alignas(64) Inbox {
+    std::atomic<bool> has_items = false;
+    std::mutex mutex;
+    std::string frame;
+  };
+
+  void flush() override {
+    Worker& peer = *worker_.get_node().workers[peer_index_];
+    WorkerLink& other_end = *peer.get_links().worker_links_[worker_.get_index()];
+    flush_items([&](std::string& frame) {
+      Inbox& inbox = other_end.inbox_;
+      std::unique_lock lock(inbox.mutex);
+      if (!inbox.frame.empty()) return void(inbox.frame += frame);
+      inbox.frame.swap(frame);
+      inbox.has_items.store(true, std::memory_order_release);
+      lock.unlock();
+      peer.post([&other_end] { other_end.receive_items(); });
+    });
+    set_queued_bytes(0);
+  }
+
+  Worker& worker_;
+  const std::size_t peer_index_;
+  std::string received_frame_;
+  Inbox inbox_;
 };
 
 class WorkerLinks::NetworkLink : public QueuedLink {
@@ -235,6 +289,8 @@ WorkerLinks::WorkerLinks(Worker& worker)
       std::make_unique<LocalLink>(*this, local_primary_end_, Link::End::kConnecting);
   local_primary_end_ =
       std::make_unique<LocalLink>(*this, local_gateway_end_, Link::End::kAccepting);
+  for (std::size_t index = 0; index < worker.get_node().workers.size(); ++index)
+    worker_links_.push_back(std::make_unique<WorkerLink>(*this, index));
 }
 
 WorkerLinks::~WorkerLinks() = default;
@@ -254,6 +310,10 @@ void WorkerLinks::send_queued_items() {
   worker_.get_loop().get_backend().flush_urgent_sockets();
 }
 
+void WorkerLinks::receive_worker_items() {
+  for (const auto& link : worker_links_) link->receive_items();
+}
+
 Link::Acceptor WorkerLinks::make_acceptor() {
   return [this](Link& link, StreamNumber number, ShardId shard_id, const StreamRequest& request) {
     ClientPort* const port = worker_.find_port(shard_id);
@@ -262,7 +322,12 @@ Link::Acceptor WorkerLinks::make_acceptor() {
 }
 
 Link* WorkerLinks::find_link(const std::string& node_name, ShardId shard_id) {
-  if (node_name == worker_.get_node().self.name) return local_gateway_end_.get();
+  if (node_name == worker_.get_node().self.name) {
+    const auto entry = placement_.worker_indexes.find(shard_id);
+    if (entry != placement_.worker_indexes.end() && entry->second != worker_.get_index())
+      return worker_links_[entry->second].get();
+    return local_gateway_end_.get();
+  }
   if (node_name < worker_.get_node().self.name) {
     for (const auto& [key, link] : incoming_links_) {
       if (link->leads_to_copy(node_name, shard_id)) return link.get();

@@ -15,10 +15,10 @@ class Worker;
 struct NodeContext;
 
 // Carries the links of one worker: one to each worker of another node with which it shares a shard,
-// and one to itself. The node with the lesser name connects in advance,
-// and both open their streams on that connection, so that requests and replies share frames. The
-// other connects only without it. While a direct connection is down, the link leads through a
-// LinkProxy in the third site.
+// one to each other worker of this node, and one to itself. The node with the lesser name connects
+// in advance, and both open their streams on that connection, so that requests and replies share
+// frames. The other connects only without it. While a direct connection is down, the link leads
+// through a LinkProxy in the third site.
 class WorkerLinks {
  public:
   explicit WorkerLinks(Worker& worker);
@@ -33,6 +33,8 @@ class WorkerLinks {
   void accept_proxy_connection(io::ReleasedStream connection);
   // Sends the links' items now instead of at the end of the iteration.
   void send_queued_items();
+  // Handles the items that other workers of this node have sent, which needs no system call.
+  void receive_worker_items();
   // Follows a change of the worker's topology.
   void apply_topology();
 
@@ -53,6 +55,7 @@ class WorkerLinks {
     WorkerLinks& links_;
   };
   class LocalLink;
+  class WorkerLink;
   class NetworkLink;
   class IncomingLink;
   class OutgoingLink;
@@ -98,6 +101,7 @@ class WorkerLinks {
   Placement placement_;
   std::unique_ptr<LocalLink> local_gateway_end_;
   std::unique_ptr<LocalLink> local_primary_end_;
+  std::vector<std::unique_ptr<WorkerLink>> worker_links_;  // The vector is indexed by worker.
   std::map<std::string, Peer> peers_;
   std::map<const IncomingLink*, std::unique_ptr<IncomingLink>> incoming_links_;
   std::map<const LinkProxy*, std::unique_ptr<LinkProxy>> proxies_;

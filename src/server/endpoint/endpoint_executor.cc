@@ -1,0 +1,124 @@
+#include "server/endpoint/endpoint_executor.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr std::size_t kMaxPooledSessionCount = 16;
+
+}  // namespace
+
+EndpointExecutor::EndpointExecutor(PrimaryStream& stream) : primary_stream_(stream) {}
+
+// The clients and contexts of a stream refer to it.
+EndpointExecutor::~EndpointExecutor() {
+  has_ended_parts_ = true;
+  for (const auto& [index, stream] : streams_) stream->detach();
+  remove_ended_parts();
+}
+
+bool EndpointExecutor::handle_item(const Item& item) {
+  // The gateway may not know yet that the term, or the endpoint stream, has ended.
+  if (!primary_stream_.is_serving()) [[unlikely]] {
+    return true;
+  }
+  const auto entry = streams_.find(item.session_index);
+  if (is_request_item(item.type)) [[likely]] {
+    return entry == streams_.end() || entry->second->handle_item(item);
+  }
+  if (item.type == ItemType::kCloseRelay) {
+    if (entry != streams_.end()) entry->second->detach();
+    return true;
+  }
+  if (item.type != ItemType::kOpenRelay || entry != streams_.end()) return false;
+  const auto stream = streams_[item.session_index] = new RelayedStream(*this, item.session_index);
+  // The endpoint's node can learn of the finalization first.
+  if (get_port().find_shard()->get_cluster_version() < ClusterVersion::k4) stream->end_at_once();
+  return true;
+}
+
+void EndpointExecutor::schedule_removal() {
+  if (!std::exchange(has_ended_parts_, true)) get_port().schedule_deferred_work();
+}
+
+void EndpointExecutor::update() {
+  if (std::exchange(has_ended_parts_, false)) remove_ended_parts();
+  if (std::exchange(is_tick_due_, false)) report_progress();
+}
+
+void EndpointExecutor::remove_ended_parts() {
+  discarded_sessions_.clear();
+  absl::erase_if(streams_, [](const auto& entry) { return !entry.second->remove_ended_parts(); });
+}
+
+void EndpointExecutor::apply_users() {
+  shared_session_.apply_users();
+  for (EndpointSession& session : own_sessions_) session.apply_users();
+  for (const auto& session : pooled_sessions_) session->apply_users();
+}
+
+void EndpointExecutor::send_final_replies() {
+  shared_session_.send_final_replies();
+  for (EndpointSession& session : own_sessions_) session.send_final_replies();
+  send_all_backlogs(/*must_send_all=*/true);
+}
+
+void EndpointExecutor::send_all_backlogs(bool must_send_all) {
+  has_backlogs_ = false;
+  for (const auto& [index, stream] : streams_) stream->send_backlogs(must_send_all);
+}
+
+void EndpointExecutor::assign_session(RelayedClient& client) {
+  if (pooled_sessions_.empty())
+    pooled_sessions_.push_back(std::make_unique<EndpointSession>(*this));
+  client.session = std::move(pooled_sessions_.back());
+  pooled_sessions_.pop_back();
+  client.session->set_client(&client);
+  own_sessions_.push_back(*client.session);
+  ++own_session_count_;
+  if (!is_linked()) get_port().find_shard()->get_commit_tracker().wait_for_state_change(*this);
+}
+
+void EndpointExecutor::release_session(RelayedClient& client, bool is_reusable) {
+  std::unique_ptr<EndpointSession> session = std::move(client.session);
+  session->set_client(nullptr);
+  session->assignment_hook.unlink();
+  forget_session();
+  if (is_reusable && pooled_sessions_.size() < kMaxPooledSessionCount) {
+    pooled_sessions_.push_back(std::move(session));
+  } else {
+    discarded_sessions_.push_back(std::move(session));
+    schedule_removal();
+  }
+  client.path->get_stream().prune_client(client);
+}
+
+void EndpointExecutor::cancel_offloaded_request(const RelayedPath& path) {
+  if (!get_port().find_shard()->is_offloaded()) return;
+  for (const EndpointSession& session : own_sessions_) {
+    if (session.is_on_path(path)) get_port().get_offloader().detach_client(session.get_executor());
+  }
+}
+
+void EndpointExecutor::wake_acknowledgement_waiters() {
+  if (!std::exchange(has_acknowledgement_waiters_, false)) return;
+  for (EndpointSession& session : own_sessions_) {
+    if (session.awaits_acknowledgement()) session.wake();
+  }
+}
+
+// The tracker would wake this again at once if it waited from inside the callback.
+void EndpointExecutor::wake() {
+  is_tick_due_ = true;
+  get_port().schedule_deferred_work();
+}
+
+void EndpointExecutor::report_progress() {
+  if (own_sessions_.empty() || !primary_stream_.is_serving()) return;
+  get_port().find_shard()->get_commit_tracker().wait_for_state_change(*this);
+  const MonotonicTime now = get_port().read_clock();
+  if (now < next_progress_time_) return;
+  next_progress_time_ = now + kProgressInterval - (shard::Shard::kTickInterval / 2);
+  for (EndpointSession& session : own_sessions_) session.report_running_request();
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,89 @@
+// The primary's executor of the endpoint streams that one gateway relays. Performs no I/O. Not
+// thread-safe. See docs/contributors/endpoints.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/endpoint/endpoint_session.h"
+
+namespace keelkv::server {
+
+// All requests pass through one shared session, because each stream has only one or two in an
+// iteration. A client whose request cannot finish at once gets a session of its own, from a pool.
+class EndpointExecutor final : private shard::CommitTracker::Waiter {
+ public:
+  explicit EndpointExecutor(PrimaryStream& stream);
+  ~EndpointExecutor() override;
+
+  // --- For the PrimaryStream ---
+
+  // Returns false if the item violates the protocol.
+  bool handle_item(const Item& item);
+  // Call this as deferred work.
+  void update();
+  void apply_users();
+  // The term has ended. Sends every reply whose outcome is known, whatever the link has queued.
+  void send_final_replies();
+  void schedule_backlogs() {
+    has_backlogs_ = true;
+    shared_session_.wake();
+  }
+
+  // --- For its streams and sessions ---
+
+  PrimaryStream& get_primary_stream() const { return primary_stream_; }
+  PortExecutor& get_port() const { return primary_stream_.get_port(); }
+  EndpointSession& get_shared_session() { return shared_session_; }
+  std::size_t get_own_session_count() const { return own_session_count_; }
+  void assign_session(RelayedClient& client);
+  // Takes the session of `client`, which must not use either afterwards.
+  void release_session(RelayedClient& client, bool is_reusable);
+  void forget_session() { --own_session_count_; }
+  // The request could log no receipt any more.
+  void cancel_offloaded_request(const RelayedPath& path);
+  // Asks for RelayedStream::remove_ended_parts() of each stream.
+  void schedule_removal();
+  void send_backlogs() {
+    if (has_backlogs_) [[unlikely]] {
+      send_all_backlogs(/*must_send_all=*/false);
+    }
+  }
+  void add_acknowledgement_waiter() { has_acknowledgement_waiters_ = true; }
+  void wake_acknowledgement_waiters();
+  std::string& get_payload_buffer() { return payload_buffer_; }
+
+ private:
+  using SessionList =
+      boost::intrusive::list<EndpointSession, boost::intrusive::constant_time_size<false>,
+                             boost::intrusive::member_hook<EndpointSession, Session::ListHook,
+                                                           &EndpointSession::assignment_hook>>;
+
+  // shard::CommitTracker::Waiter. While a client has a session, this runs at each tick.
+  void wake() override;
+
+  void remove_ended_parts();
+  void report_progress();
+  void send_all_backlogs(bool must_send_all);
+
+  PrimaryStream& primary_stream_;
+  bool has_backlogs_ = false;
+  bool is_tick_due_ = false;
+  bool has_ended_parts_ = false;
+  bool has_acknowledgement_waiters_ = false;
+  std::size_t own_session_count_ = 0;
+  MonotonicTime next_progress_time_ = MonotonicTime::min();
+  absl::btree_map<SessionIndex, boost::intrusive_ptr<RelayedStream>> streams_;
+  SessionList own_sessions_;
+  std::vector<std::unique_ptr<EndpointSession>> pooled_sessions_;
+  // The scheduler may still refer to these, so update() destroys them.
+  std::vector<std::unique_ptr<EndpointSession>> discarded_sessions_;
+  std::string payload_buffer_;
+  EndpointSession shared_session_{*this};
+};
+
+}  // namespace keelkv::server

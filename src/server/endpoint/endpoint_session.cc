@@ -1,0 +1,618 @@
+#include "server/endpoint/endpoint_session.h"
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "server/connection/remote_channel.h"
+#include "server/endpoint/endpoint_executor.h"
+
+namespace keelkv::server {
+namespace {
+
+using commands::CommandSpec;
+using shard::Verdict;
+
+// Beyond this, writes wait for backlog space in the shared session, and delay the reads behind
+// them.
+constexpr std::size_t kMaxSessionCountForBacklog = 256;
+
+shard::RequestIdentity get_identity(const RelayedRequest& request) {
+  return {.stamp = request.stamp,
+          .client_id = request.client_id,
+          .client_end_stamp = request.client_end_stamp,
+          .slot = request.slot,
+          .spans_slots = (request.flags & kHasSeveralSlots) != 0,
+          .is_resend = (request.flags & (kIsResend | kIsInternalRead)) == kIsResend};
+}
+
+// Returns whether the command may leave state in its session, or may wait there for its own reason.
+bool needs_own_session(const CommandSpec& spec) {
+  if (spec.handler == nullptr) return !spec.has_flag(kExecutesQueue | kHasToken);
+  return spec.has_flag(commands::kBlocking) ||
+         (spec.categories & commands::kTransactionCategory) != 0;
+}
+
+Redirection make_stream_redirection(const shard::SlotOwnership& ownership, RequestTag tag,
+                                    Slot slot) {
+  Redirection redirection{tag, slot, ownership.find_new_owner(slot), slot, slot};
+  if (!redirection.new_shard_id) {
+    redirection.new_shard_id = ownership.find_last_recipient(slot);
+    return redirection;
+  }
+  for (const SlotRange& range : ownership.get_state().finished.slots) {
+    if (range.first > slot || range.last < slot) continue;
+    redirection.first_slot = range.first;
+    redirection.last_slot = range.last;
+  }
+  return redirection;
+}
+
+}  // namespace
+
+EndpointSession::EndpointSession(EndpointExecutor& executor)
+    : PrimarySession(executor.get_primary_stream()), executor_(executor) {
+  mark_key_use();
+}
+
+EndpointSession::~EndpointSession() {
+  if (client_ == nullptr) return;
+  executor_.forget_session();
+  for (std::size_t index = released_count_; index < finished_count_; ++index) {
+    if (requests_[index].reply_bytes > 0) requests_[index].get_stream().drop_reply();
+  }
+}
+
+// --- Turns ---
+
+bool EndpointSession::is_cancelled() const {
+  return is_closed_ || client_->is_aborted || !client_->path->is_active() ||
+         !get_stream().is_serving();
+}
+
+bool EndpointSession::can_execute() const {
+  if (has_pending_request() || is_output_full(/*socket_bytes=*/0)) return false;
+  if (client_ == nullptr) [[likely]] {
+    return get_stream().is_serving() && !is_closed_;
+  }
+  // The attempt that consumes a slow request has no effect, and releases its memory.
+  return get_executor().has_finished_slow_request() ||
+         (!follows_shared_reply_ && client_->has_credit() && !is_cancelled() &&
+          !has_abandoned_pop());
+}
+
+void EndpointSession::handle_wakeup() {
+  receive_late_input();
+  send_replies();
+  if (has_waiting_requests() || get_executor().has_due_retry()) schedule_turn();
+  update_state();
+}
+
+void EndpointSession::finish_turn(bool is_input_exhausted) {
+  end_parsing(is_input_exhausted);
+  send_replies();
+  schedule_further_turn();
+  update_state();
+}
+
+void EndpointSession::update_state() {
+  account_buffers(/*other_bytes=*/0);
+  if (client_ == nullptr) [[likely]] {
+    return executor_.send_backlogs();
+  }
+  // A write on another thread needs this session for its receipt.
+  if (expects_callback() || released_count_ < finished_count_) return;
+  const bool is_idle = !has_current_request() && get_input_bytes() == 0 &&
+                       get_output().get_gate().is_empty() && get_watches().is_empty() &&
+                       !get_watches().is_invalid();
+  if (is_closed_ || client_->is_aborted || (is_idle && is_closing())) {
+    is_closed_ = true;
+    get_executor().stop_blocking();
+    executor_.release_session(*client_, /*is_reusable=*/false);
+  } else if (is_idle) {
+    forget_earlier_waits();
+    executor_.release_session(*client_, /*is_reusable=*/true);
+  }
+}
+
+bool EndpointSession::waits_for_client() const {
+  return client_ != nullptr && !has_pending_request() && get_output().get_gate().is_empty() &&
+         (!has_waiting_requests() || !client_->has_credit());
+}
+
+// A client that has only watches keeps its connection, and its EXEC fails as after any conflict.
+void EndpointSession::disconnect_at_limit() {
+  if (has_current_request()) {
+    client_->is_aborted = true;
+    send_progress(Progress::kAborted);
+  }
+  get_watches().clear();
+  wake();
+}
+
+void EndpointSession::free_empty_buffers() {
+  Session::free_empty_buffers();
+  requests_.free_if_empty();
+  if (requests_.empty() && client_ == nullptr) context_.reset();
+}
+
+// --- Requests ---
+
+bool EndpointSession::execute_request(ClientRequest& request, MonotonicTime& now) {
+  if (resume_request(request)) [[unlikely]] {
+    return true;
+  }
+  if (request.spec == nullptr || !has_current_request()) [[unlikely]] {
+    reject_input();
+    return true;
+  }
+  if ((request.spec->handler == nullptr || find_command_queue() != nullptr) &&
+      take_block_command(request)) {
+    if (get_port_executor().get_recorder().has_monitors()) [[unlikely]] {
+      apply_context(*get_current_request().context);
+      get_port_executor().get_recorder().report_to_monitors(*request.spec, request.arguments,
+                                                            get_info());
+    }
+    return true;
+  }
+  RelayedRequest& relayed = get_current_request();
+  relayed.get_stream().return_credit(std::exchange(relayed.cost, 0));
+  if (client_ == nullptr) [[likely]] {
+    if (try_divert_request(request)) [[unlikely]] {
+      return true;
+    }
+  } else if (relayed.details && relayed.details->event) {
+    get_watches().clear();
+    skip_request();
+    return true;
+  }
+  if (context_ != relayed.context) apply_context(*relayed.context);
+  const std::size_t reply_begin = begin_attempt(request.spec, now);
+  const Dispatch dispatch = dispatch_request(request);
+  now = get_port_executor().read_clock();
+  if (end_attempt(request, dispatch, reply_begin, now, [&] { finish_request(reply_begin); }))
+      [[likely]] {
+    return true;
+  }
+  if (client_ != nullptr || must_wait_in_shared_session()) return false;
+  undo_wait();
+  relayed.get_path().is_active() ? divert_request(request) : skip_request();
+  return true;
+}
+
+void EndpointSession::apply_context(const RelayedContext& context) {
+  const RequestContext& fields = context.fields;
+  const bool has_same_user = context_ && context_->fields.user_id == fields.user_id &&
+                             context_->fields.user_name == fields.user_name;
+  context_ = &context;
+  if (!has_same_user) [[unlikely]] {
+    apply_users();
+  }
+  get_reply().set_protocol(fields.is_resp3 ? resp::Protocol::kResp3 : resp::Protocol::kResp2);
+  ClientEnvironment& environment = get_executor().get_environment();
+  if (const bool needs_reads = (fields.session_flags & kNeedsScriptReads) != 0;
+      needs_reads != (environment.find_script_reads() != nullptr)) [[unlikely]] {
+    environment.set_records_script_reads(needs_reads);
+  }
+  get_info().address = fields.address;
+}
+
+void EndpointSession::apply_users() {
+  context_ ? get_authorization().adopt_user(context_->fields.user_name, context_->fields.user_id)
+           : get_authorization().adopt_user({}, 0);
+}
+
+[[gnu::always_inline]] inline Dispatch EndpointSession::dispatch_request(ClientRequest& request) {
+  RelayedRequest& relayed = get_current_request();
+  const CommandQueue* const queue = find_command_queue();
+  const bool may_write =
+      ((queue != nullptr ? queue->flags : request.spec->flags) & kWriteFlags) != 0;
+  awaits_acknowledgement_ = false;
+  const shard::Decision decision = relayed.get_path().get_recorder().check_request(
+      get_identity(relayed), may_write, get_output().get_gate());
+  if (decision.verdict != Verdict::kExecute) [[unlikely]] {
+    return apply_decision(decision);
+  }
+  request.slot = relayed.slot;
+  if (queue != nullptr) get_command_queue().slot = relayed.slot;
+  if ((relayed.flags & (kFollowsWatch | kHasLostWatch | kHasSeveralSlots)) != 0 || is_overdue_ ||
+      relayed.details || get_user() == nullptr || context_->fields.session_flags != 0)
+      [[unlikely]] {
+    if (const auto dispatch = check_unusual_request(request)) return *dispatch;
+  }
+  if (const auto dispatch = check_request(request)) return *dispatch;
+  if (queue != nullptr) {
+    if (const auto dispatch = check_publishing_block(*request.spec)) return *dispatch;
+  }
+  return get_executor().submit_request(request);
+}
+
+std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& request) {
+  RelayedRequest& relayed = get_current_request();
+  if (std::exchange(is_overdue_, false)) {
+    discard_block();
+    get_output().get_gate().end_backlog_wait();
+    return write_failure(make_unavailability("The node is overloaded; nothing was executed"));
+  }
+  if (relayed.details && relayed.details->is_too_large) {
+    get_watches().clear();
+    return write_failure(
+        {Outcome::kOutOfSpace, "OOM the request would exceed 'maxmemory'; nothing was executed"});
+  }
+  if (get_user() == nullptr && !(relayed.details && relayed.details->has_confirmed_user)) {
+    if (client_ == nullptr) return postpone_request();
+    relayed.get_details().has_confirmed_user = true;
+    await_unknown_user();
+    return Dispatch::kWaiting;
+  }
+  if ((relayed.flags & kHasSeveralSlots) != 0) {
+    if (!get_port_executor().find_shard()->get_slot_ownership().get_owned_slots().all())
+      return refuse_request(make_rejection(kCrossSlotError));
+    request.slot.reset();
+    if (find_command_queue() != nullptr) {
+      get_command_queue().slot.reset();
+      get_command_queue().has_several_slots = false;
+    }
+  }
+  if (((relayed.flags & kHasLostWatch) != 0 ||
+       ((relayed.flags & kFollowsWatch) != 0 && get_watches().is_empty())) &&
+      !reach_injection_point("bug_forget_lost_endpoint_watch")) {
+    get_watches().invalidate();
+  }
+  if ((context_->fields.session_flags & kNeedsExpiry) != 0) start_expiry_count();
+  return std::nullopt;
+}
+
+Dispatch EndpointSession::apply_decision(const shard::Decision& decision) {
+  RelayedRequest& request = get_current_request();
+  switch (decision.verdict) {
+    case Verdict::kAwaitAcknowledgement:
+      awaits_acknowledgement_ = client_ != nullptr;
+      executor_.add_acknowledgement_waiter();
+      return postpone_request();
+    case Verdict::kSuperseded:
+      request.get_path().handle_path_end(request.get_path().get_recorder());
+      return postpone_request();
+    case Verdict::kEndStream:
+      end_stream(decision.admission);
+      return postpone_request();
+    case Verdict::kWait:
+      return postpone_request();
+    default:
+      return write_stored_reply(decision);
+  }
+}
+
+Dispatch EndpointSession::write_stored_reply(const shard::Decision& decision) {
+  RelayedRequest& request = get_current_request();
+  has_stored_outcome_ = true;
+  if (find_command_queue() != nullptr) discard_block();
+  if (decision.verdict == Verdict::kUncertain) return write_failure(make_uncertainty());
+  if (decision.verdict == Verdict::kOutOfOrder) {
+    return write_failure(make_unavailability(
+        "The request was interrupted, and a later one has taken effect; nothing was executed"));
+  }
+  if (decision.verdict == Verdict::kStaleStamp) {
+    request.get_stream().send_item({ItemType::kStampFloor, 0, request.tag, decision.floor});
+    return write_failure(make_unavailability(
+        "The request is older than the outcomes that its shard remembers; nothing was executed"));
+  }
+  ++get_port_executor().get_gateway().get_statistics().recovered_reply_count;
+  get_output().get_gate().get_buffer().append(decision.reply);
+  request.has_record = true;
+  if (const auto outcome = static_cast<Outcome>(decision.outcome); outcome != Outcome::kExecuted) {
+    // The stored reply is one error line.
+    const std::string_view error = decision.reply.substr(1, decision.reply.size() - 3);
+    get_executor().get_environment().set_failure({outcome, std::string(error)});
+  }
+  return Dispatch::kQueued;
+}
+
+bool EndpointSession::try_reroute_request(shard::Admission admission) {
+  if (admission == shard::Admission::kUnavailable) return get_stream().try_close_for_failover();
+  if (admission != shard::Admission::kNotPrimary && admission != shard::Admission::kSlotMoved)
+    return false;
+  end_stream(admission);
+  return true;
+}
+
+void EndpointSession::end_stream(shard::Admission admission) {
+  const RelayedRequest& request = get_current_request();
+  std::optional<Redirection> redirection;
+  if (admission == shard::Admission::kSlotMoved) {
+    redirection = make_stream_redirection(get_port_executor().find_shard()->get_slot_ownership(),
+                                          request.tag, request.slot);
+  }
+  request.get_stream().end_after_replies(redirection);
+}
+
+// A refusal has to follow the lookup of the outcome table, so dispatch_request() writes it.
+bool EndpointSession::prepare_shedding(const CommandSpec& /*spec*/,
+                                       commands::Arguments /*arguments*/) {
+  is_overdue_ = true;
+  return false;
+}
+
+bool EndpointSession::follows_failed_write() const {
+  if (!has_current_request()) return false;
+  const RelayedRequest& request = get_current_request();
+  const RelayedClient* const client =
+      request.get_stream().find_client(request.get_path(), request.client_id);
+  return (request.flags & kFollowsFailedWrite) != 0 ||
+         (client != nullptr && client->unreceived_failure_count > 0);
+}
+
+std::shared_ptr<const void> EndpointSession::find_write_permit() const {
+  return get_current_request().get_path().get_recorder().get_write_permit();
+}
+
+void EndpointSession::claim_messages(const shard::Dependency& dependency) {
+  if (has_published_message(get_port_executor().get_outbox().get_messages()))
+    take_published_messages(dependency, get_current_request().get_details().messages);
+}
+
+void EndpointSession::report_script_reads(const ScriptReads& reads) {
+  const RelayedRequest& request = get_current_request();
+  const Lsn lsn = get_port_executor().find_shard()->get_applied_lsn();
+  request.get_stream().send_item(
+      {ItemType::kEndpointScriptReads, 0, request.tag, lsn, encode(reads)});
+}
+
+void EndpointSession::write_receipt(std::string_view reply, std::string& output) {
+  RelayedRequest& request = get_current_request();
+  request.has_record = true;
+  request.get_path().get_recorder().write_receipt(get_identity(request), reply, output);
+}
+
+void EndpointSession::finish_request(std::size_t reply_begin) {
+  end_execution();
+  const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+  if (reply.empty()) return;
+  RelayedRequest& request = get_current_request();
+  Outcome outcome = Outcome::kExecuted;
+  if (std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure())
+      [[unlikely]] {
+    outcome = failure->outcome;
+    record_failure(request, std::move(*failure));
+  }
+  if (has_stored_outcome_) [[unlikely]] {
+    has_stored_outcome_ = false;
+  } else if (request.has_record) {
+    request.record_lsn = get_output().get_last_dependency().lsn;
+  } else if ((request.flags & kIsInternalRead) == 0) {
+    request.get_path().get_recorder().keep_reply(get_identity(request), reply,
+                                                 std::to_underlying(outcome));
+  }
+  if (finish_expiry_count()) [[unlikely]] {
+    request.get_stream().send_item({ItemType::kEndpointExpiry, 0, request.tag});
+  }
+  request.reply_bytes = reply.size();
+  request.get_stream().add_reply(request);
+  ++finished_count_;
+  is_overdue_ = false;
+  reported_progress_.reset();
+}
+
+void EndpointSession::record_failure(RelayedRequest& request, Failure failure) {
+  if (!failure.loses_valid_write()) return;
+  std::optional<ClientKey> failed_writer;
+  if (is_failed_write(failure) || (request.details && request.details->is_too_large)) {
+    failed_writer = ClientKey{request.context->index, request.client_id};
+    ++request.get_stream()
+          .get_client(request.get_path(), request.client_id)
+          .unreceived_failure_count;
+  }
+  request.get_details().failure =
+      FailureDetails{std::to_underlying(failure.outcome), std::move(failure.error), failure.slot,
+                     failure.discards_block, failed_writer};
+}
+
+void EndpointSession::skip_request() {
+  set_command_queue(nullptr);
+  ++finished_count_;
+  is_overdue_ = false;
+}
+
+// --- Requests that leave the shared session ---
+
+[[gnu::always_inline]] inline bool EndpointSession::try_divert_request(
+    const ClientRequest& request) {
+  const RelayedRequest& relayed = get_current_request();
+  RelayedStream& stream = relayed.get_stream();
+  RelayedClient* const client = stream.find_client(relayed.get_path(), relayed.client_id);
+  const bool is_ordinary = !relayed.details && !needs_own_session(*request.spec) &&
+                           (relayed.flags & (kFollowsWatch | kHasLostWatch)) == 0;
+  const bool is_dropped =
+      !relayed.get_path().is_active() || (client != nullptr && client->is_aborted);
+  if (is_ordinary && !is_dropped &&
+      (client == nullptr || (!client->session && client->has_credit()))) [[likely]] {
+    return false;
+  }
+  if (is_waiting()) undo_wait();
+  if (relayed.details && relayed.details->event) {
+    if (client != nullptr) apply_event(*client, relayed);
+    skip_request();
+  } else {
+    is_dropped ? skip_request() : divert_request(request);
+  }
+  return true;
+}
+
+// Such a wait would take each of the following requests to a session of its own.
+bool EndpointSession::must_wait_in_shared_session() const {
+  if (!is_waiting()) return true;
+  return get_current_request().get_path().is_active() &&
+         (get_port_executor().find_shard()->is_offloaded() ||
+          (get_output().get_gate().is_waiting_for_backlog() &&
+           executor_.get_own_session_count() >= kMaxSessionCountForBacklog));
+}
+
+void EndpointSession::undo_wait() {
+  enter_state(RequestState::kExecuting);
+  end_execution();
+  forget_earlier_waits();
+  finish_expiry_count();
+  get_output().get_gate().end_backlog_wait();
+}
+
+void EndpointSession::divert_request(const ClientRequest& request) {
+  RelayedRequest& relayed = get_current_request();
+  RelayedClient& client = relayed.get_stream().get_client(relayed.get_path(), relayed.client_id);
+  if (!client.session) {
+    executor_.assign_session(client);
+    client.session->follows_shared_reply_ = relayed.client_end_stamp != relayed.stamp &&
+                                            mark_last_reply(client) &&
+                                            !reach_injection_point("bug_overtake_shared_reply");
+  }
+  EndpointSession& session = *client.session;
+  if (relayed.details && relayed.details->is_large && !relayed.details->is_too_large) {
+    session.receive_owned_requests(std::move(relayed.details->large_bytes));
+    relayed.details.reset();
+  } else if (const CommandQueue* queue = find_command_queue()) {
+    // The block's commands have left the input by the time of its EXEC.
+    std::string bytes;
+    RemoteChannel::encode_block(*queue, bytes);
+    session.receive_owned_requests(std::move(bytes));
+  } else {
+    session.receive_requests(request.bytes);
+  }
+  session.requests_.get_tail().push_back(std::move(relayed));
+  if (session.get_input_bytes() > kMaxWaitingInputBytes) session.update_state();
+  skip_request();
+}
+
+bool EndpointSession::mark_last_reply(const RelayedClient& client) {
+  for (std::size_t index = finished_count_; index-- > released_count_;) {
+    RelayedRequest& request = requests_[index];
+    if (request.reply_bytes > 0 && request.client_id == client.id &&
+        request.context->path == client.path) {
+      return request.get_details().precedes_own_session = true;
+    }
+  }
+  return false;
+}
+
+void EndpointSession::apply_event(RelayedClient& client, const RelayedRequest& request) {
+  const ClientEventDetails& details = *request.details->event;
+  if (details.event == ClientEvent::kClose) {
+    client.is_aborted = false;
+    client.uncredited_bytes = client.unreceived_failure_count = 0;
+  } else if (details.event == ClientEvent::kFailureReceived) {
+    client.unreceived_failure_count -= std::min(client.unreceived_failure_count, 1UZ);
+  }
+  if (!client.session) return request.get_stream().prune_client(client);
+  EndpointSession& session = *client.session;
+  const auto visit_waiting_requests = [&session](const auto& visit) {
+    for (std::size_t index = session.finished_count_; index < session.requests_.size(); ++index)
+      visit(session.requests_[index]);
+  };
+  switch (details.event) {
+    case ClientEvent::kUnwatch: {
+      RelayedRequest& entry = session.add_request(kPlaceholderRequest);
+      entry.context = request.context;
+      entry.get_details().event = details;
+      break;
+    }
+    case ClientEvent::kEndOfInput:
+      session.has_input_ended_ = true;
+      break;
+    case ClientEvent::kClose:
+      session.is_closed_ = true;
+      break;
+    case ClientEvent::kUnblock:
+      if (!session.is_blocked() || session.get_current_request().tag != request.tag) break;
+      session.get_executor().unblock(
+          details.error.empty()
+              ? std::nullopt
+              : std::optional(Failure{static_cast<Outcome>(details.outcome), details.error}));
+      break;
+    case ClientEvent::kAcknowledge:
+      visit_waiting_requests([end_stamp = request.tag](RelayedRequest& waiting) {
+        waiting.client_end_stamp =
+            std::max(waiting.client_end_stamp, std::min(end_stamp, waiting.stamp));
+      });
+      break;
+    case ClientEvent::kFailureReceived:
+      visit_waiting_requests([](RelayedRequest& waiting) { waiting.flags |= kFollowsFailedWrite; });
+  }
+  session.wake();
+}
+
+// --- Replies ---
+
+void EndpointSession::send_replies() {
+  if (!get_stream().is_serving()) return;
+  release_replies();
+  const bool is_gate_empty = get_output().get_gate().is_empty();
+  if (is_gate_empty) released_count_ = finished_count_;
+  finished_count_ -= released_count_;
+  requests_.remove_prefix(std::exchange(released_count_, 0));
+  if (client_ != nullptr && is_gate_empty && has_current_request()) [[unlikely]] {
+    if (is_blocked() || has_abandoned_pop()) {
+      const Progress progress = has_input_ended_ ? Progress::kAbandoned : Progress::kBlocked;
+      if (reported_progress_ != progress && !is_cancelled())
+        send_progress(progress, encode_resolved_request());
+    } else if (awaits_acknowledgement_ && reported_progress_ != Progress::kAwaitsAcknowledgement) {
+      send_progress(Progress::kAwaitsAcknowledgement);
+    }
+  }
+  if (is_gate_empty) get_output().forget_released_replies();
+}
+
+void EndpointSession::send_progress(Progress progress, std::string_view resolved_request) {
+  reported_progress_ = progress;
+  const RelayedRequest& request = get_current_request();
+  request.get_stream().send_item(
+      {ItemType::kProgress, 0, request.tag, std::to_underlying(progress), resolved_request});
+}
+
+void EndpointSession::report_running_request() {
+  if (is_cancelled() || (is_blocked() && reported_progress_)) return;
+  for (std::size_t index = released_count_; index < requests_.size(); ++index) {
+    const RelayedRequest& request = requests_[index];
+    if (request.details && request.details->event) continue;
+    return request.get_stream().send_item(
+        {ItemType::kProgress, 0, request.tag, std::to_underlying(Progress::kRunning)});
+  }
+}
+
+void EndpointSession::send_final_replies() { get_output().get_gate().release_final_replies(*this); }
+
+inline RelayedRequest& EndpointSession::get_oldest_answered_request() {
+  while (requests_[released_count_].reply_bytes == 0) ++released_count_;
+  return requests_[released_count_];
+}
+
+// Only the outcome table can tell what has become of the request, so the endpoint must resend it.
+void EndpointSession::write_failed_reply(const shard::FailedReply& /*reply*/, std::string& output) {
+  RelayedRequest& request = get_oldest_answered_request();
+  request.get_stream().end_at_once();
+  output = make_uncertainty().encode_reply();
+  request.reply_bytes = output.size();
+}
+
+void EndpointSession::consume_reply(std::string_view reply, Lsn uncommitted_lsn,
+                                    std::string* storage) {
+  RelayedRequest& request = get_oldest_answered_request();
+  ++released_count_;
+  RelayedStream& stream = request.get_stream();
+  if (request.details && request.details->precedes_own_session) [[unlikely]] {
+    if (RelayedClient* client = stream.find_client(request.get_path(), request.client_id);
+        client != nullptr && client->session) {
+      client->session->follows_shared_reply_ = false;
+      client->session->wake();
+    }
+  }
+  get_stream().report_commit();
+  const Lsn lsn = uncommitted_lsn != 0 ? uncommitted_lsn : request.record_lsn;
+  stream.send_reply(request, reply, encode_reply_position(lsn, request.has_record), storage);
+}
+
+void EndpointSession::consume_ungated_replies(std::string_view replies) {
+  while (!replies.empty()) {
+    const std::size_t byte_count = get_oldest_answered_request().reply_bytes;
+    KEELKV_CHECK(byte_count <= replies.size(), "a reply is partly gated");
+    consume_reply(replies.substr(0, byte_count), 0, nullptr);
+    replies.remove_prefix(byte_count);
+  }
+}
+
+}  // namespace keelkv::server
