@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "control/messages.h"
 #include "server/connection/client_socket.h"
+#include "server/port_placement.h"
 #include "server/worker_offload_thread.h"
 
 namespace keelkv::server {
@@ -76,7 +77,9 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
                  }),
       deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
       deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
-      period_start_(MonotonicClock::now()) {}
+      period_start_(MonotonicClock::now()) {
+  if (is_endpoint()) get_subscriptions().share_counts(get_node().endpoint_subscribers);
+}
 
 ClientPort::~ClientPort() {
   get_node().client_count -= connections_.size();
@@ -279,6 +282,9 @@ void ClientPort::tick(MonotonicTime now) {
   if (copy_) {
     copy_->tick(now);
     update_suspension_detector();
+    get_feeds().tick(now);
+  } else if (is_endpoint()) {
+    update_endpoint();
   }
   get_gateway().set_overloaded(worker_.get_scheduler().is_overloaded());
   // The LoadShedder sees a waiting request only when it is woken.
@@ -376,7 +382,6 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
   const std::uint64_t client_count = ++node.client_count;
   if (client_count > max_clients + get_max_overflow_count(max_clients)) {
     --node.client_count;
-    release_endpoint_connection();
     ++get_statistics().rejected_connection_count;
     const std::string reply = fmt::format("-{}\r\n", kMaxClientsError);
     if (!node.client_tls) send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
@@ -418,7 +423,7 @@ void ClientPort::count_client(control::ViewId view) {
 void ClientPort::destroy_connection(std::uint64_t id) {
   if (const ClientConnection* connection = find_connection(id)) {
     view_usage_.remove_client(connection->get_view());
-    release_endpoint_connection();
+    if (is_endpoint()) get_node().placement->remove_connection(id);
   }
   get_node().client_count -= connections_.erase(id);
 }

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "server/connection/client_connection.h"
+#include "server/endpoint/endpoint_feeds.h"
+#include "server/endpoint/endpoint_retirement.h"
 #include "server/executor/port_executor.h"
 #include "server/port_listeners.h"
 #include "server/shard_copy.h"
@@ -76,6 +78,8 @@ class ClientPort final : public PortExecutor {
 
   // Returns why a load balancer should not send clients here, or an empty string.
   std::string describe_endpoint_problem() const;
+  // Counts a new connection for this worker, and lets the node's other workers find it.
+  void register_endpoint_connection(std::uint64_t id) const;
 
   // --- Pub/Sub ---
 
@@ -92,6 +96,8 @@ class ClientPort final : public PortExecutor {
   // Without the lease on the users, it drops the message, and the subscribers are closed soon.
   void deliver_message(const Message& message);
   void close_subscribers() const;
+  // Delivers a primary's keyspace event. `stream_number` changes with each new stream to a primary.
+  void deliver_forwarded_event(Message event, std::uint64_t stream_number);
   // Delivers the held keyspace events if the users have been confirmed since their stream began.
   void release_held_events();
 
@@ -118,6 +124,10 @@ class ClientPort final : public PortExecutor {
   std::uint64_t allocate_session_id() override { return get_node().next_client_id++; }
   ReadRound get_read_round() const override { return worker_.get_log_client().get_read_round(); }
   std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) override;
+  std::function<void(SessionTask)> find_endpoint_poster(std::uint64_t session_id) override;
+  bool prepare_feeds(std::uint64_t session_id, const ClientRequest& request) override {
+    return endpoint_feeds_.prepare_request(session_id, *request.spec, request.arguments);
+  }
   void run_short_task(std::function<void()> task) override;
   void destroy_connection(std::uint64_t id) override;
   void schedule_connection_destruction(std::uint64_t id) override;
@@ -137,12 +147,11 @@ class ClientPort final : public PortExecutor {
   void distribute_connection(io::FileDescriptor socket);
   void prepare_endpoint_connection(ClientConnection& connection, const io::Endpoint& local_address);
   void apply_endpoint_state(const SharedState& previous);
-  void release_endpoint_connection() const;
+  void update_endpoint();
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
   void close_idle_connections(MonotonicTime now);
   void free_idle_buffers(MonotonicTime now);
-  void deliver_forwarded_event(Message event);
   void unsubscribe_from_moved_channels();
   void end_redirected_subscriptions();
 
@@ -153,7 +162,7 @@ class ClientPort final : public PortExecutor {
   bool has_had_copy_ = false;
   bool has_dropped_message_ = false;
   bool had_user_lease_ = false;  // This is as of the last periodic work.
-  // The gateway's stream that sent the last keyspace event, and the time of its first one.
+  // The stream that sent the last keyspace event, and the time of its first one.
   std::uint64_t event_stream_number_ = 0;
   MonotonicTime first_event_time_;
   std::vector<Message> held_events_;
@@ -167,6 +176,8 @@ class ClientPort final : public PortExecutor {
   MonotonicTime period_start_;
   std::uint64_t period_start_command_count_ = 0;
   std::uint64_t commands_per_second_ = 0;
+  EndpointFeeds endpoint_feeds_{*this};
+  EndpointRetirement retirement_{*this};
   ConnectionMap connections_;
 };
 

@@ -38,16 +38,31 @@ void ClientPort::distribute_connection(io::FileDescriptor socket) {
   Worker* const worker = get_node().workers[get_node().placement->assign_connection()];
   worker->post([worker, kind = get_endpoint_kind(), socket = std::move(socket)]() mutable {
     get_endpoint_port(*worker, kind).accept_connection(control::kDirectView, std::move(socket));
+    worker->get_node().placement->release_connection(worker->get_index());
   });
 }
 
-void ClientPort::release_endpoint_connection() const {
-  if (is_endpoint()) get_node().placement->release_connection(worker_.get_index());
+void ClientPort::register_endpoint_connection(std::uint64_t id) const {
+  get_node().placement->add_connection(id, {worker_.get_index(), get_endpoint_kind()});
+}
+
+std::function<void(PortExecutor::SessionTask)> ClientPort::find_endpoint_poster(
+    std::uint64_t session_id) {
+  const auto owner = get_node().placement->find_connection(session_id);
+  if (!owner || !is_endpoint()) return {};
+  return [worker = get_node().workers[owner->worker_index], kind = owner->kind,
+          session_id](SessionTask task) {
+    worker->post([=, task = std::move(task)]() mutable {
+      if (Session* session = get_endpoint_port(*worker, kind).find_session(session_id))
+        task(*session);
+    });
+  };
 }
 
 void ClientPort::prepare_endpoint_connection(ClientConnection& connection,
                                              const io::Endpoint& local_address) {
   connection.use_endpoint_channel(worker_.get_endpoint_streams());
+  register_endpoint_connection(connection.get_id());
   if (get_endpoint_kind() == EndpointKind::kCluster)
     connection.get_info().endpoint_address = select_presented_address(get_node(), local_address);
   if (awaits_finalization(get_topology())) refuse_before_finalization(connection);
@@ -57,6 +72,12 @@ void ClientPort::apply_endpoint_state(const SharedState& previous) {
   if (awaits_finalization(get_topology()) && !awaits_finalization(*previous.topology)) {
     for (const auto& [id, connection] : connections_) refuse_before_finalization(*connection);
   }
+  update_endpoint();
+}
+
+void ClientPort::update_endpoint() {
+  endpoint_feeds_.update_feeds();
+  retirement_.update(MonotonicClock::now());
 }
 
 std::string ClientPort::describe_endpoint_problem() const {

@@ -42,6 +42,7 @@ void ClientPort::handle_subscription_change() {
 // The unsolicited confirmation makes a client subscribe again, at the slot's new owner.
 void ClientPort::unsubscribe_from_moved_channels() {
   constexpr SubscriptionKind kKind = SubscriptionKind::kShardChannel;
+  if (is_endpoint()) return;
   std::vector<std::pair<ClientConnection*, std::string>> moved_subscriptions;
   for (const auto& [channel, subscribers] : get_subscriptions().get_subscribers(kKind)) {
     const Slot slot = get_key_slot(channel);
@@ -60,9 +61,8 @@ void ClientPort::unsubscribe_from_moved_channels() {
 
 // A primary closes its streams to a suspended node. An event from after a revocation that this node
 // has missed therefore arrives on a new stream, and waits until the users are confirmed.
-void ClientPort::deliver_forwarded_event(Message event) {
+void ClientPort::deliver_forwarded_event(Message event, std::uint64_t stream_number) {
   constexpr std::size_t kMaxHeldEventBytes = 4 * kMiB;
-  const std::uint64_t stream_number = get_gateway().get_open_count();
   if (std::exchange(event_stream_number_, stream_number) != stream_number) {
     first_event_time_ = read_clock();
     get_node().control_plane->confirm_topology({}, [](bool) {});
@@ -87,11 +87,14 @@ void ClientPort::send_messages(std::vector<Message> messages) {
   for (Message& message : messages) {
     if (message.scope == MessageScope::kPort) {
       get_primary_streams().send_event(message);
+      get_feeds().send_event(message);
       deliver_message(message);
     } else if (message.scope == MessageScope::kSitePorts) {
-      deliver_forwarded_event(std::move(message));
+      deliver_forwarded_event(std::move(message), get_gateway().get_open_count());
     } else {
-      worker_.broadcast_message(std::move(message), find_shard());
+      const bool has_endpoint_subscribers = get_feeds().has_feeds(FeedTopic::kShardMessages);
+      worker_.broadcast_message(std::move(message),
+                                has_endpoint_subscribers ? nullptr : find_shard());
     }
   }
 }

@@ -16,6 +16,7 @@
 #include "io/thread_pool.h"
 #include "log/client/lease_table.h"
 #include "server/buffer_account.h"
+#include "server/endpoint/subscriber_counts.h"
 #include "server/fan_out_registry.h"
 
 namespace keelkv::io {
@@ -61,6 +62,7 @@ struct NodeContext {
   std::vector<ConnectionExchange*> exchanges = {};  // The vector is indexed by worker.
   std::shared_ptr<SnapshotContext> snapshots;
   FanOutRegistry fan_outs = {};
+  SubscriberCounts endpoint_subscribers = {};
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
   store::CompressionContext compression{
       .idle_duration = configuration.server.compress_after,

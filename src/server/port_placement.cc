@@ -72,4 +72,23 @@ void PortPlacement::release_connection(std::size_t worker_index) {
   --connection_counts_[worker_index];
 }
 
+void PortPlacement::add_connection(std::uint64_t session_id, ConnectionOwner owner) {
+  const std::lock_guard lock(mutex_);
+  connection_owners_.emplace(session_id, owner);
+  ++connection_counts_[owner.worker_index];
+}
+
+void PortPlacement::remove_connection(std::uint64_t session_id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = connection_owners_.extract(session_id))
+    --connection_counts_[entry.mapped().worker_index];
+}
+
+std::optional<PortPlacement::ConnectionOwner> PortPlacement::find_connection(
+    std::uint64_t session_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = connection_owners_.find(session_id);
+  return entry == connection_owners_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 }  // namespace keelkv::server

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/endpoint_kind.h"
 #include "control/topology.h"
 
 namespace keelkv::server {
@@ -28,7 +31,16 @@ class PortPlacement {
   // Returns the index of a worker with the fewest endpoint connections, and counts one more there.
   // Workers with the same count take turns.
   std::size_t assign_connection();
+  // The worker has accepted or refused that connection.
   void release_connection(std::size_t worker_index);
+
+  struct ConnectionOwner {
+    std::size_t worker_index = 0;
+    EndpointKind kind = EndpointKind::kNone;
+  };
+  void add_connection(std::uint64_t session_id, ConnectionOwner owner);
+  void remove_connection(std::uint64_t session_id);
+  std::optional<ConnectionOwner> find_connection(std::uint64_t session_id) const;
 
  private:
   const std::size_t worker_count_;
@@ -37,6 +49,7 @@ class PortPlacement {
   std::map<ShardId, std::uint16_t> port_index_by_shard_;
   std::vector<std::size_t> connection_counts_;
   std::size_t next_worker_index_ = 0;
+  absl::flat_hash_map<std::uint64_t, ConnectionOwner> connection_owners_;
 };
 
 }  // namespace keelkv::server

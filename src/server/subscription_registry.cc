@@ -1,6 +1,6 @@
 #include "server/subscription_registry.h"
 
-#include "base/glob.h"
+#include "server/endpoint/subscriber_counts.h"
 
 namespace keelkv::server {
 namespace {
@@ -19,6 +19,7 @@ void SubscriptionRegistry::subscribe(Subscriber& subscriber, SubscriptionKind ki
   if (!subscriber.has_subscriptions()) ++subscriber_count_;
   subscriber.subscription_bytes_ += estimate_subscription_bytes(name);
   subscribers_[kind_index][std::string(name)].insert(&subscriber);
+  if (shared_counts_ != nullptr) shared_counts_->add_subscriber(kind, name);
 }
 
 void SubscriptionRegistry::unsubscribe(Subscriber& subscriber, SubscriptionKind kind,
@@ -26,6 +27,7 @@ void SubscriptionRegistry::unsubscribe(Subscriber& subscriber, SubscriptionKind 
   const auto kind_index = static_cast<std::size_t>(kind);
   const auto entry = subscribers_[kind_index].find(name);
   if (entry == subscribers_[kind_index].end() || entry->second.erase(&subscriber) == 0) return;
+  if (shared_counts_ != nullptr) shared_counts_->remove_subscriber(kind, name);
   subscriber.subscription_bytes_ -= estimate_subscription_bytes(name);
   if (!subscriber.has_subscriptions()) --subscriber_count_;
   subscriber.subscriptions_[kind_index].erase(entry->first);
@@ -39,37 +41,24 @@ void SubscriptionRegistry::unsubscribe_all(Subscriber& subscriber) {
   }
 }
 
-template <typename Visitor>
-void SubscriptionRegistry::visit_receivers(MessageScope scope, std::string_view channel,
-                                           Visitor visit) const {
-  const bool is_sharded = scope == MessageScope::kShard;
-  const SubscribersByName& channels =
-      get_subscribers(is_sharded ? SubscriptionKind::kShardChannel : SubscriptionKind::kChannel);
-  if (const auto entry = channels.find(channel); entry != channels.end()) {
-    visit(entry->second, nullptr);
-  }
-  if (is_sharded) return;
-  for (const auto& [pattern, subscribers] : get_subscribers(SubscriptionKind::kPattern)) {
-    if (match_glob(pattern, channel)) visit(subscribers, &pattern);
-  }
-}
-
 void SubscriptionRegistry::deliver_message(const Message& message) const {
-  visit_receivers(message.scope, message.channel,
-                  [&message](const std::set<Subscriber*>& subscribers, const std::string* pattern) {
-                    for (Subscriber* subscriber : subscribers) {
-                      subscriber->receive_message(message, pattern);
-                    }
-                  });
+  visit_subscriptions(
+      subscribers_, message.scope, message.channel,
+      [&message](const std::set<Subscriber*>& subscribers, const std::string* pattern) {
+        for (Subscriber* subscriber : subscribers) {
+          subscriber->receive_message(message, pattern);
+        }
+      });
 }
 
 std::size_t SubscriptionRegistry::count_receivers(MessageScope scope,
                                                   std::string_view channel) const {
+  if (shared_counts_ != nullptr) return shared_counts_->count_receivers(scope, channel);
   std::size_t receiver_count = 0;
-  visit_receivers(scope, channel,
-                  [&](const std::set<Subscriber*>& subscribers, const std::string*) {
-                    receiver_count += subscribers.size();
-                  });
+  visit_subscriptions(subscribers_, scope, channel,
+                      [&](const std::set<Subscriber*>& subscribers, const std::string*) {
+                        receiver_count += subscribers.size();
+                      });
   return receiver_count;
 }
 

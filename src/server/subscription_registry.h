@@ -6,8 +6,10 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "base/glob.h"
 #include "resp/reply_writer.h"
 
 namespace keelkv::server {
@@ -29,6 +31,23 @@ struct Message {
   std::string channel;
   std::string payload;
 };
+
+// Calls `visit(value, pattern)` for each subscription that matches `channel`. `maps` has a map from
+// names to values for each SubscriptionKind.
+void visit_subscriptions(const auto& maps, MessageScope scope, std::string_view channel,
+                         const auto& visit) {
+  using enum SubscriptionKind;
+  const bool is_sharded = scope == MessageScope::kShard;
+  const auto& channels = maps[std::to_underlying(is_sharded ? kShardChannel : kChannel)];
+  if (const auto entry = channels.find(channel); entry != channels.end())
+    visit(entry->second, nullptr);
+  if (is_sharded) return;
+  for (const auto& [pattern, value] : maps[std::to_underlying(kPattern)]) {
+    if (match_glob(pattern, channel)) visit(value, &pattern);
+  }
+}
+
+class SubscriberCounts;
 
 class Subscriber {
  public:
@@ -69,7 +88,11 @@ class SubscriptionRegistry {
   std::size_t get_subscriber_count() const { return subscriber_count_; }
   // Gateways on other nodes receive keyspace events for their own subscribers.
   void set_has_gateways(bool has_gateways) { has_gateways_ = has_gateways; }
-  bool has_event_receivers() const { return !is_empty() || has_gateways_; }
+  // So do endpoints, on their feeds.
+  void set_has_feeds(bool has_feeds) { has_feeds_ = has_feeds; }
+  bool has_event_receivers() const { return !is_empty() || has_gateways_ || has_feeds_; }
+  // Makes count_receivers() cover every registry that shares `counts`. Precondition: is_empty().
+  void share_counts(SubscriberCounts& counts) { shared_counts_ = &counts; }
 
   void deliver_message(const Message& message) const;
   std::size_t count_receivers(MessageScope scope, std::string_view channel) const;
@@ -79,13 +102,11 @@ class SubscriptionRegistry {
   }
 
  private:
-  // Calls `visit(subscribers, pattern)` for each subscription that matches `channel`.
-  template <typename Visitor>
-  void visit_receivers(MessageScope scope, std::string_view channel, Visitor visit) const;
-
   std::array<SubscribersByName, kSubscriptionKinds.size()> subscribers_;
   std::size_t subscriber_count_ = 0;
+  SubscriberCounts* shared_counts_ = nullptr;
   bool has_gateways_ = false;
+  bool has_feeds_ = false;
 };
 
 // Writes the "message", "pmessage" or "smessage" push.

@@ -20,7 +20,9 @@ TopologyView make_view(const Session& session) {
     const io::Endpoint self =
         io::parse_endpoint(session.get_info().endpoint_address)
             .value_or(io::Endpoint{port.get_self().host, port.get_self().port});
-    return TopologyView::make_endpoint_view(self, self, port.get_node().self.site);
+    const io::Endpoint primary =
+        session.get_info().is_routed ? self : port.get_successor().value_or(self);
+    return TopologyView::make_endpoint_view(self, primary, port.get_node().self.site);
   }
   const shard::Shard* const shard = port.find_shard();
   const control::SiteView* const site_view = port.get_topology().find_site_view(session.get_view());

@@ -25,7 +25,8 @@ void execute_subscribe(ClientConnection& session, Arguments arguments, ReplyWrit
   }
   if (session.get_port().misses_messages()) {
     session.close_after_replies();
-    throw_error("CLUSTERDOWN This node is not a member of the cluster, so it receives no messages");
+    throw_error("{} This node is not a member of the cluster, so it receives no messages",
+                session.get_port().is_endpoint() ? "UNAVAILABLE" : "CLUSTERDOWN");
   }
   for (const std::string_view name : arguments.subspan(1)) {
     session.get_port().subscribe(session, kKind, name);
@@ -42,7 +43,8 @@ void execute_unsubscribe(ClientConnection& session, Arguments arguments, ReplyWr
   while (!names.empty()) port.unsubscribe(session, kKind, *names.begin());
 }
 
-// As in Redis Cluster, the reply counts only the receivers on this port.
+// As in Redis Cluster, the reply counts only the receivers on this port. The endpoints of a node
+// count as one.
 template <MessageScope kScope>
 void execute_publish(Session& session, Arguments arguments, ReplyWriter& reply) {
   const std::size_t message_bytes = arguments[1].size() + arguments[2].size();

@@ -16,7 +16,8 @@ TrackingOptions parse_options(Session& session, Arguments arguments) {
       if (options.redirect_id != 0)
         throw_error("ERR A client can only redirect to a single other client");
       options.redirect_id = reader.read_integer();
-      if (session.get_port().find_connection(options.redirect_id) == nullptr)
+      if (session.get_port().find_connection(options.redirect_id) == nullptr &&
+          !session.get_port_executor().find_endpoint_poster(options.redirect_id))
         throw_error("ERR The client ID you want redirect to does not exist");
     } else if (reader.accept_keyword("prefix", 1)) {
       options.prefixes.emplace(reader.read_next());

@@ -110,6 +110,11 @@ std::size_t ClientConnection::handle_input(std::string_view input) {
     handle_final_input(input);
     return input.size();
   }
+  // Stock clients resend a pipeline or a transaction only if all of it was redirected.
+  if (get_port_executor().get_successor() && !get_info().is_routed) [[unlikely]] {
+    is_redirected_ |=
+        get_input().get_size() == 0 && find_command_queue() == nullptr && get_watches().is_empty();
+  }
   append_input(input);
   get_port_executor().get_context().scheduler.get_tracer().record_input(*this, input.size());
   schedule_turn();

@@ -63,6 +63,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   // Returns the time since the last request, or since the first call that saw the latest bytes in
   // either direction.
   Duration measure_idle_time(MonotonicTime now);
+  // Precondition: the port has a successor, and is_blocked_on_primary().
+  void redirect_blocked_request();
   FanOutGuard& get_fan_out_guard() { return fan_out_guard_; }
   const ClientTransport& get_transport() const { return *transport_; }
 
@@ -199,6 +201,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   Dispatch queue_command(const ClientRequest& request);
   Dispatch execute_locally(const ClientRequest& request);
   void begin_block();
+  // Returns the MOVED to the port's successor.
+  [[gnu::cold]] Failure make_successor_redirection();
   [[gnu::cold]] void handle_error_reply(const Failure* failure, std::size_t reply_begin);
 
   // --- client_connection.cc ---
@@ -230,6 +234,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   bool is_writing_block_ = false;   // The current EXEC has a command that may write.
   bool has_pushed_output_ = false;  // See BufferUsage.
   bool is_input_paused_ = false;
+  bool is_redirected_ = false;  // The port's successor takes the requests from here on.
+  Slot last_slot_ = 0;
   std::size_t socket_queued_bytes_ = 0;  // Each release of replies updates this.
   const std::unique_ptr<ClientTransport> transport_;
   // It is null on a direct address. Otherwise one of the two pointers below refers to it.

@@ -1,5 +1,7 @@
 #include "server/connection/client_tracker.h"
 
+#include <mutex>
+
 #include "base/injection.h"
 #include "commands/command_error.h"
 #include "server/connection/client_connection.h"
@@ -36,7 +38,60 @@ std::size_t count_forwarded_requests(const ClientConnection& client) {
   return client.get_pending_requests().get_request_count();
 }
 
+using InvalidatedKeys = std::optional<std::span<const std::string_view>>;
+
+// The result is empty if `receiver` cannot take a message.
+std::string encode_invalidation(const ClientConnection& receiver, InvalidatedKeys keys) {
+  std::string message;
+  resp::ReplyWriter writer(message, receiver.get_reply().get_protocol());
+  if (writer.is_resp3()) {
+    writer.write_push_header(2);
+    writer.write_bulk_string("invalidate");
+  } else if (receiver.has_subscriptions()) {
+    writer.write_array_header(3);
+    writer.write_bulk_string("message");
+    writer.write_bulk_string("__redis__:invalidate");
+  } else {
+    return {};
+  }
+  keys ? writer.write_bulk_string_array(*keys) : writer.write_null();
+  return message;
+}
+
+void push_invalidation(ClientConnection& receiver, InvalidatedKeys keys) {
+  receiver.get_reply().write_raw(encode_invalidation(receiver, keys));
+  receiver.wake();
+}
+
 }  // namespace
+
+// Holds the invalidations on their way to a client on another worker. Thread-safe.
+struct ClientTracker::PostedKeys {
+  // Returns whether deliver_keys() must be scheduled.
+  bool add_keys(InvalidatedKeys new_keys) {
+    const std::lock_guard lock(mutex);
+    const bool was_empty = size_bytes == 0;
+    size_bytes += new_keys ? 1 : kMaxDelayedBytes;
+    for (const std::string_view key : new_keys.value_or(std::span<const std::string_view>())) {
+      size_bytes += kKeyOverheadBytes + key.size();
+      if (size_bytes < kMaxDelayedBytes) keys.emplace_back(key);
+    }
+    return was_empty;
+  }
+
+  void deliver_keys(ClientConnection& receiver) {
+    std::unique_lock lock(mutex);
+    const bool has_all_keys = std::exchange(size_bytes, 0) >= kMaxDelayedBytes;
+    const std::vector<std::string> names = std::exchange(keys, {});
+    lock.unlock();
+    const std::vector<std::string_view> views(names.begin(), names.end());
+    push_invalidation(receiver, has_all_keys ? std::nullopt : InvalidatedKeys(views));
+  }
+
+  std::mutex mutex;
+  std::vector<std::string> keys;
+  std::size_t size_bytes = 0;
+};
 
 ClientTracker::ClientTracker(ClientConnection& client, TrackingOptions options)
     : client_(client),
@@ -49,6 +104,7 @@ ClientTracker::~ClientTracker() { registry_.remove_tracker(id_); }
 void ClientTracker::set_options(TrackingOptions options) {
   options_ = std::move(options);
   is_redirect_broken_ = false;
+  posted_keys_.reset();
 }
 
 bool ClientTracker::may_run(const CommandSpec& spec, Arguments arguments) const {
@@ -204,30 +260,32 @@ std::string ClientTracker::route_invalidation(
   ClientConnection* const receiver =
       options_.redirect_id == 0 ? &client_
                                 : client_.get_port_executor().find_connection(options_.redirect_id);
-  std::string message;
-  resp::ReplyWriter writer(message, (receiver ? *receiver : client_).get_reply().get_protocol());
-  if (receiver == nullptr) {
-    if (std::exchange(is_redirect_broken_, true) || !writer.is_resp3()) return {};
-    writer.write_push_header(2);
-    writer.write_bulk_string("tracking-redir-broken");
-    writer.write_integer(options_.redirect_id);
-    return message;
-  }
-  if (writer.is_resp3()) {
-    writer.write_push_header(2);
-    writer.write_bulk_string("invalidate");
-  } else if (receiver->has_subscriptions()) {
-    writer.write_array_header(3);
-    writer.write_bulk_string("message");
-    writer.write_bulk_string("__redis__:invalidate");
-  } else {
+  if (receiver == &client_) return encode_invalidation(client_, keys);
+  if (receiver != nullptr) {
+    push_invalidation(*receiver, keys);
     return {};
   }
-  keys ? writer.write_bulk_string_array(*keys) : writer.write_null();
-  if (receiver == &client_) return message;
-  receiver->get_reply().write_raw(message);
-  receiver->wake();
-  return {};
+  if (post_invalidation(keys) || std::exchange(is_redirect_broken_, true) ||
+      !client_.get_reply().is_resp3()) {
+    return {};
+  }
+  std::string message;
+  resp::ReplyWriter writer(message, client_.get_reply().get_protocol());
+  writer.write_push_header(2);
+  writer.write_bulk_string("tracking-redir-broken");
+  writer.write_integer(options_.redirect_id);
+  return message;
+}
+
+bool ClientTracker::post_invalidation(InvalidatedKeys keys) {
+  const auto post = client_.get_port_executor().find_endpoint_poster(options_.redirect_id);
+  if (!post) return false;
+  if (!posted_keys_) posted_keys_ = std::make_shared<PostedKeys>();
+  if (!posted_keys_->add_keys(keys)) return true;
+  post([posted_keys = posted_keys_](Session& receiver) {
+    posted_keys->deliver_keys(*receiver.find_connection());
+  });
+  return true;
 }
 
 // An invalidation ends the registration, so it must follow the reply of every read that has been

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -73,6 +74,8 @@ class ClientTracker {
   void send_invalidation(std::optional<std::span<const std::string_view>> keys);
 
  private:
+  struct PostedKeys;
+
   ScriptReads& get_request_keys(std::size_t request_index) {
     return request_keys_[forwarded_reply_count_ + request_index];
   }
@@ -80,6 +83,8 @@ class ClientTracker {
   void invalidate_before_reply(std::size_t reply_begin);
   // Sends the message if there is a REDIRECT. Returns the bytes for the client's own connection.
   std::string route_invalidation(std::optional<std::span<const std::string_view>> keys);
+  // Returns false if no other worker has the client of the REDIRECT.
+  bool post_invalidation(std::optional<std::span<const std::string_view>> keys);
   bool may_run(const commands::CommandSpec& spec, commands::Arguments arguments) const;
   void send_behind_replies(std::string_view message);
 
@@ -92,6 +97,7 @@ class ClientTracker {
   bool is_redirect_broken_ = false;
   bool must_invalidate_all_ = false;
   std::string delayed_messages_;
+  std::shared_ptr<PostedKeys> posted_keys_;
   std::uint64_t forwarded_reply_count_ = 0;
   // Holds the script writes of each unanswered request, and with REDIRECT its reads. The key is the
   // value of `forwarded_reply_count_` at its reply.

@@ -139,12 +139,21 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
     ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
   if (!locate_request(request)) [[unlikely]] {
-    if (endpoint_channel_ == nullptr || !endpoint_channel_->has_single_shard())
+    if (endpoint_channel_ == nullptr ||
+        (!endpoint_channel_->has_single_shard() && !spec.has_flag(commands::kChannelKeys))) {
       return refuse_request(make_rejection(kCrossSlotError));
+    }
     request.has_several_slots = true;
   }
-  if (request.slot) mark_key_use();
-  if (spec.has_flag(commands::kChannelKeys) && request.slot &&
+  if (request.slot) {
+    mark_key_use();
+    last_slot_ = *request.slot;
+    if (is_redirected_) [[unlikely]] {
+      is_redirected_ = get_port_executor().get_successor().has_value();
+      if (is_redirected_) return refuse_request(make_successor_redirection());
+    }
+  }
+  if (spec.has_flag(commands::kChannelKeys) && request.slot && endpoint_channel_ == nullptr &&
       !get_locator().serves_channels(*request.slot, get_view())) [[unlikely]] {
     return refuse_request(make_redirection(request.slot));
   }
@@ -225,6 +234,8 @@ Dispatch ClientConnection::queue_command(const ClientRequest& request) {
     }
     if (spec.handler == nullptr && spec.has_flag(commands::kPublishes) && follows_failed_write())
       return refuse_request(publish_guard_.get_publish_failure());
+    if (get_port_executor().is_endpoint() && !get_port_executor().prepare_feeds(get_id(), request))
+      return postpone_request();
   }
   return get_executor().submit_request(request);
 }
@@ -348,8 +359,20 @@ void ClientConnection::handle_repeated_blocking() {
 }
 
 // On the primary, the requests of a gateway's client arrive again through a forwarded client.
+// An endpoint's monitors get the requests from the primaries.
 bool ClientConnection::is_monitored() const {
-  return !gateway_client_ || get_port_executor().get_role() != shard::Role::kPrimary;
+  return !channel_ || (gateway_client_ && get_port_executor().get_role() != shard::Role::kPrimary);
+}
+
+Failure ClientConnection::make_successor_redirection() {
+  get_port_executor().record_redirection(get_id(), last_slot_);
+  const io::Endpoint& successor = *get_port_executor().get_successor();
+  return {Outcome::kMoved,
+          fmt::format("MOVED {} {}:{}", last_slot_, successor.host, successor.port), last_slot_};
+}
+
+void ClientConnection::redirect_blocked_request() {
+  if (!get_info().is_routed) unblock(make_successor_redirection());
 }
 
 void ClientConnection::unblock(std::optional<Failure> failure) {

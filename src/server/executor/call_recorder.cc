@@ -102,7 +102,7 @@ void CallRecorder::report_to_monitors(const commands::CommandSpec& spec,
     }
     line += fmt::format(" \"{}\"", absl::CHexEscape({argument.data(), argument.size()}));
   }
-  for (const auto& [client_id, send_line] : monitors_) send_line(line);
+  send_to_monitors(line);
 }
 
 }  // namespace keelkv::server

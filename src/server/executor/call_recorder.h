@@ -21,6 +21,7 @@ struct ClientInfo {
   bool has_redirect_capability = false;
   // On a cluster endpoint, this is the "HOST:PORT" that the client has connected to.
   std::string endpoint_address = {};
+  bool is_routed = false;  // A router has the socket, and moves the client off a retiring endpoint.
 };
 
 enum class CommandLogType : std::uint8_t { kSlow, kLargeRequest, kLargeReply };
@@ -76,6 +77,9 @@ class CallRecorder {
   bool has_monitors() const { return !monitors_.empty(); }
   void report_to_monitors(const commands::CommandSpec& spec, commands::Arguments arguments,
                           const ClientInfo& client) const;
+  void send_to_monitors(std::string_view line) const {
+    for (const auto& [client_id, send_line] : monitors_) send_line(line);
+  }
 
   // `spec` is null for an unknown command.
   void record_rejection(const commands::CommandSpec* spec, std::string_view error);

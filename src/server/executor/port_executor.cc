@@ -24,6 +24,7 @@ void PortExecutor::set_shard(shard::Shard* shard) {
   demotion_time_ = MonotonicTime::min();
   offloader_.cancel_and_wait();
   primary_streams_.close_streams();
+  feeds_.close_feeds();
   gateway_.handle_copy_change();
   if (find_shard() != nullptr) {
     find_shard()->set_key_observer(nullptr);
@@ -50,6 +51,7 @@ void PortExecutor::handle_shard_state_change() {
   offloader_.cancel_if_outdated();
   const bool was_primary = std::exchange(is_primary_, get_role() == shard::Role::kPrimary);
   if (was_primary && !is_primary_) demotion_time_ = read_clock();
+  feeds_.update_role();
   // Keys change without notice in a rollback, and while their slot is in another shard.
   watches_.invalidate_all_keys();
   tracking_.handle_discontinuity();

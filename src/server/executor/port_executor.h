@@ -12,9 +12,11 @@
 #include "base/remote_reservation.h"
 #include "commands/command_table.h"
 #include "commands/script_engine.h"
+#include "io/endpoint.h"
 #include "server/acl/acl_log.h"
 #include "server/acl/suspension_detector.h"
 #include "server/acl/user_directory.h"
+#include "server/endpoint/feed_senders.h"
 #include "server/executor/blocking_registry.h"
 #include "server/executor/call_recorder.h"
 #include "server/executor/client_pause.h"
@@ -36,6 +38,7 @@ class FanOutRegistry;
 class RequestScheduler;
 class Session;
 struct BufferTotals;
+struct ClientRequest;
 struct FanOutKey;
 
 // The referenced objects outlive the port, and their values may change between requests.
@@ -144,6 +147,11 @@ class PortExecutor : private store::KeyObserver {
   // Returns a thread-safe function that runs a task on the worker, if the session still exists.
   using SessionTask = std::move_only_function<void(Session&)>;
   virtual std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) = 0;
+  // Works like that for a connection to any endpoint of the node. The result is empty if there is
+  // none with `session_id`.
+  virtual std::function<void(SessionTask)> find_endpoint_poster(std::uint64_t /*session_id*/) {
+    return {};
+  }
   // Runs `task` on another thread.
   virtual void run_short_task(std::function<void()> task) = 0;
   // The second destroys the connection after the running callback.
@@ -156,6 +164,10 @@ class PortExecutor : private store::KeyObserver {
                                shard::MoveId /*move_id*/) {}
   // The session gets MOVED for `slot`.
   virtual void record_redirection(std::uint64_t /*session_id*/, Slot /*slot*/) {}
+
+  // A retiring cluster endpoint redirects its clients to this address; see EndpointRetirement.
+  const std::optional<io::Endpoint>& get_successor() const { return successor_; }
+  void set_successor(std::optional<io::Endpoint> address) { successor_ = std::move(address); }
 
   const ClientPause& get_pause() const { return pause_; }
   void pause_clients(Duration duration, bool pauses_reads);
@@ -186,6 +198,11 @@ class PortExecutor : private store::KeyObserver {
 
   Gateway& get_gateway() { return gateway_; }
   PrimaryStreams& get_primary_streams() { return primary_streams_; }
+  FeedSenders& get_feeds() { return feeds_; }
+  // An endpoint implements this; see EndpointFeeds::prepare_request().
+  virtual bool prepare_feeds(std::uint64_t /*session_id*/, const ClientRequest& /*request*/) {
+    return true;
+  }
   // Returns the link to this shard's copy on `node_name`, or null while there is none.
   virtual Link* find_link(const std::string& node_name) = 0;
 
@@ -250,6 +267,7 @@ class PortExecutor : private store::KeyObserver {
   ScriptStatistics script_statistics_;
   RequestOffloader offloader_{*this};
   AclLog acl_log_;
+  std::optional<io::Endpoint> successor_;
   SuspensionDetector suspension_detector_;
   std::map<std::uint64_t, Session*> sessions_;
   std::vector<Message> ungated_messages_;  // These were published while the port had no copy.
@@ -258,6 +276,7 @@ class PortExecutor : private store::KeyObserver {
   MonotonicTime demotion_time_ = MonotonicTime::min();
   Gateway gateway_{*this};
   PrimaryStreams primary_streams_{*this};
+  FeedSenders feeds_{*this};
 };
 
 }  // namespace keelkv::server

@@ -23,12 +23,20 @@ constexpr Duration kCommitPollInterval = 250us;
 
 }  // namespace
 
+void TrackingRegistry::begin_observation() {
+  if (port_.get_role() != shard::Role::kPrimary) return;
+  has_unobserved_changes_ = true;
+  unobserved_lsn_.reset();
+  port_.schedule_invalidations();
+}
+
+void TrackingRegistry::set_has_feeds(bool has_feeds) {
+  if (has_feeds && !has_trackers()) begin_observation();
+  if (std::exchange(has_feeds_, has_feeds) && !has_trackers()) end_observation();
+}
+
 std::uint64_t TrackingRegistry::add_tracker(ClientTracker& tracker) {
-  if (!has_trackers() && port_.get_role() == shard::Role::kPrimary) {
-    has_unobserved_changes_ = true;
-    unobserved_lsn_.reset();
-    port_.schedule_invalidations();
-  }
+  if (!has_trackers()) begin_observation();
   trackers_.emplace(++last_tracker_id_, &tracker);
   if (tracker.get_options().is_broadcast) broadcast_trackers_.emplace(last_tracker_id_, &tracker);
   port_.update_key_observer();
@@ -38,7 +46,10 @@ std::uint64_t TrackingRegistry::add_tracker(ClientTracker& tracker) {
 void TrackingRegistry::remove_tracker(std::uint64_t tracker_id) {
   trackers_.erase(tracker_id);
   broadcast_trackers_.erase(tracker_id);
-  if (has_trackers()) return;
+  if (!has_trackers()) end_observation();
+}
+
+void TrackingRegistry::end_observation() {
   items_.clear();
   item_bytes_ = 0;
   table_memory_.resize(0);
@@ -88,6 +99,15 @@ void TrackingRegistry::add_change(std::string_view key, std::uint64_t writer_id)
   open_batch_.changes.emplace_back(change);
 }
 
+// A read that is registered later returns this change, so it needs no invalidation.
+void TrackingRegistry::add_committed_change(std::string_view key, std::uint64_t writer_id) {
+  if (broadcast_trackers_.empty()) {
+    const auto item = items_.lower_bound(ItemView(key, 0));
+    if (item == items_.end() || item->first != key) return;
+  }
+  add_change(key, writer_id);
+}
+
 void TrackingRegistry::handle_discontinuity() {
   if (!has_trackers()) return;
   port_.schedule_invalidations();
@@ -103,8 +123,9 @@ void TrackingRegistry::handle_discontinuity() {
 void TrackingRegistry::send_invalidations() {
   const shard::Shard* const shard = port_.find_shard();
   // A request on the offload thread reports changes before it has a record.
-  if ((open_batch_.has_all_keys || !open_batch_.changes.empty()) && !shard->is_offloaded()) {
-    if (shard->get_role() == shard::Role::kPrimary &&
+  if ((open_batch_.has_all_keys || !open_batch_.changes.empty()) &&
+      (shard == nullptr || !shard->is_offloaded())) {
+    if (port_.get_role() == shard::Role::kPrimary &&
         !reach_injection_point("bug_invalidate_before_commit")) {
       open_batch_.lsn = shard->get_applied_lsn();
     }
@@ -118,6 +139,10 @@ void TrackingRegistry::send_invalidations() {
   std::size_t broadcast_bytes = 0;
   while (!uncommitted_batches_.empty() && uncommitted_batches_.front().lsn <= commit_lsn) {
     const Batch& batch = uncommitted_batches_.front();
+    if (has_feeds_) {
+      batch.has_all_keys ? port_.get_feeds().send_change_of_all_keys()
+                         : port_.get_feeds().send_changes(batch.changes);
+    }
     send_batch(batch);
     broadcast_bytes += batch.size_bytes * broadcast_trackers_.size();
     if (!batch.has_all_keys) broadcast_batch(batch, broadcast_bytes <= kMaxBroadcastBytes);

@@ -1,6 +1,6 @@
 // The keys and prefixes that the clients of one port cache. It learns of changes from the port's
-// own copy, and reports each only after it has committed. Not thread-safe. See
-// journal/client-tracking.md.
+// own copy, or on an endpoint from feeds, and reports each only after it has committed. Not
+// thread-safe. See journal/client-tracking.md.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -25,7 +25,8 @@ class TrackingRegistry {
   // `budget` may be null.
   TrackingRegistry(PortExecutor& port, MemoryBudget* budget) : port_(port), budget_(budget) {}
 
-  bool has_trackers() const { return !trackers_.empty(); }
+  // The port's feeds of changed keys count as one.
+  bool has_trackers() const { return !trackers_.empty() || has_feeds_; }
   std::size_t get_tracker_count() const { return trackers_.size(); }
   // Returns whether changes from before the first tracker have yet to commit. No invalidation will
   // follow them, so a read must not return an earlier version.
@@ -50,8 +51,11 @@ class TrackingRegistry {
   }
   void clear_writer() { writer_id_ = 0; }
 
-  // --- For the port. The first four only queue work for send_invalidations(). ---
+  // --- For the port. All but the last two only queue work for send_invalidations(). ---
 
+  void set_has_feeds(bool has_feeds);
+  // Reports a change from a feed; see KeyChange.
+  void add_committed_change(std::string_view key, std::uint64_t writer_id);
   void add_change(std::string_view key) { add_change(key, get_current_writer()); }
   // An expiry is no write of the client whose request has met it.
   void add_expiry(std::string_view key) {
@@ -83,6 +87,8 @@ class TrackingRegistry {
     Lsn lsn = 0;
   };
 
+  void begin_observation();
+  void end_observation();
   std::uint64_t get_current_writer() const;
   void add_change(std::string_view key, std::uint64_t writer_id);
   void send_batch(const Batch& batch);
@@ -98,6 +104,7 @@ class TrackingRegistry {
   MemoryReservation table_memory_{budget_, MemoryUse::kRead};
   std::map<std::uint64_t, ClientTracker*> trackers_;
   std::map<std::uint64_t, ClientTracker*> broadcast_trackers_;
+  bool has_feeds_ = false;
   std::uint64_t last_tracker_id_ = 0;
   std::uint64_t writer_id_ = 0;
   std::uint64_t writing_executor_id_ = 0;

@@ -14,6 +14,12 @@ StreamNumber Link::open_endpoint_stream(ShardId shard_id, Receiver& receiver) {
   return open_stream({.type = ItemType::kOpenEndpointStream, .value = shard_id}, receiver);
 }
 
+StreamNumber Link::open_feed(ShardId shard_id, FeedTopic topic, Receiver& receiver) {
+  return open_stream(
+      {.type = ItemType::kOpenFeed, .sequence = std::to_underlying(topic), .value = shard_id},
+      receiver);
+}
+
 StreamNumber Link::open_stream(const Item& item, Receiver& receiver) {
   const StreamNumber number = std::exchange(next_number_, next_number_ + 2);
   attach_receiver(number, receiver);
@@ -94,6 +100,9 @@ bool Link::accept_stream(StreamNumber number, const Item& item) {
     const auto names = decode<std::pair<std::string, std::string>>(item.payload);
     if (!names) return false;
     std::tie(request.node_name, request.site) = *names;
+  } else if (item.type == ItemType::kOpenFeed) {
+    if (item.sequence >= kFeedTopicCount) return false;
+    request.feed_topic = static_cast<FeedTopic>(item.sequence);
   } else if (!request.is_from_endpoint) {
     return true;
   }

@@ -48,6 +48,7 @@ class Link {
 
   StreamNumber open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver);
   StreamNumber open_endpoint_stream(ShardId shard_id, Receiver& receiver);
+  StreamNumber open_feed(ShardId shard_id, FeedTopic topic, Receiver& receiver);
   void attach_receiver(StreamNumber number, Receiver& receiver) { receivers_[number] = &receiver; }
   // Detaches the receiver, and tells the peer.
   void close_stream(StreamNumber number);

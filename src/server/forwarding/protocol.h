@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -133,7 +134,23 @@ enum class ItemType : std::uint8_t {
   kRequestCredit,        // Requests with the cost `value` have had their turn.
   kStampFloor,           // The request is refused, because its stamp is not above `value`.
   kStreamEnd,            // `payload` is an optional Redirection. This is the last item.
+
+  // --- On a feed, which needs ClusterVersion::k4; see endpoint/feed_senders.h ---
+  kOpenFeed = 64,  // `value` is the shard's ID, and `sequence` is the FeedTopic.
+  // `value` is 0 unless the copy is the primary. It is otherwise the feed's generation, which
+  // changes whenever data is missing.
+  kFeedHeartbeat,
+  kFeedData,
 };
+
+// Each comment describes the payload of kFeedData.
+enum class FeedTopic : std::uint8_t {
+  kKeyspaceEvents,  // It is a Message.
+  kChangedKeys,     // It is a list of KeyChange.
+  kCommands,        // It is a line for MONITOR.
+  kShardMessages,   // There is none. The copy instead sends what SPUBLISH publishes to all nodes.
+};
+inline constexpr std::size_t kFeedTopicCount = 4;
 
 constexpr bool is_endpoint_item(ItemType type) { return type >= ItemType::kOpenEndpointStream; }
 
@@ -160,6 +177,7 @@ struct StreamRequest {
   std::string node_name = {};
   std::string site = {};
   bool is_from_endpoint = false;  // The names are then empty. The type of the item encodes this.
+  std::optional<FeedTopic> feed_topic = {};  // The stream is a feed, and has no other field.
 };
 
 // Holds what the primary needs to know about a connection to execute its requests.

@@ -1,0 +1,60 @@
+// The endpoint's end of the feeds of one topic; see feed_senders.h. Performs no I/O. Not
+// thread-safe.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "control/topology.h"
+#include "server/forwarding/link.h"
+
+namespace keelkv::server {
+
+// Keeps a feed open to every copy of every shard.
+class FeedReceiver {
+ public:
+  // Without a primary's heartbeat for this long, a feed of changed keys may have missed some.
+  static constexpr Duration kSilenceTimeout = 2s;
+
+  // These must not call the receiver.
+  struct Callbacks {
+    std::function<Link*(const std::string& node_name, ShardId shard_id)> find_link;
+    std::function<MonotonicTime()> read_clock;
+    // Returns false if `payload` is malformed.
+    std::function<bool(std::string_view payload)> handle_data;
+    // Data of some shard may have been lost. It is repeated while that lasts.
+    std::function<void()> handle_gap;
+  };
+
+  FeedReceiver(FeedTopic topic, Callbacks callbacks);
+  ~FeedReceiver();
+
+  // Opens the missing feeds, and detects silence. Call it periodically.
+  void update_feeds(const control::Topology& topology);
+  // Returns whether each shard's primary and each reachable copy has accepted its feed.
+  bool is_complete(const control::Topology& topology) const;
+  // Counts the feeds that have been opened.
+  std::uint64_t get_open_count() const { return open_count_; }
+
+ private:
+  class Feed;
+
+  struct ShardFeeds {
+    std::map<std::string, std::unique_ptr<Feed>> feeds_by_node;
+    // This feed has had the last heartbeat of a primary, with `generation`.
+    const Feed* source = nullptr;
+    std::uint64_t generation = 0;
+    MonotonicTime heartbeat_time;
+  };
+
+  void update_shard(const control::ShardRoute& route, MonotonicTime now);
+  void handle_heartbeat(ShardFeeds& shard, const Feed& feed, std::uint64_t generation) const;
+
+  const FeedTopic topic_;
+  const Callbacks callbacks_;
+  std::map<ShardId, ShardFeeds> shards_;
+  std::uint64_t open_count_ = 0;
+};
+
+}  // namespace keelkv::server
