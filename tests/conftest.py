@@ -26,6 +26,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--site-clients", action="store_true", help="add site clients to every checked load"
     )
+    parser.addoption(
+        "--endpoint-clients", action="store_true", help="add endpoint clients to every checked load"
+    )
 
 
 def pytest_report_header() -> str:
@@ -106,6 +109,7 @@ def start_load(
 
     def start(running_cluster: LocalCluster, **game_options: Any) -> CheckedLoad:
         game_options.setdefault("has_site_clients", pytestconfig.getoption("site_clients"))
+        game_options.setdefault("has_endpoint_clients", pytestconfig.getoption("endpoint_clients"))
         loads.append(CheckedLoad(running_cluster, **game_options))
         loads[-1].start()
         return loads[-1]

@@ -108,6 +108,20 @@ Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint,
   return {};
 }
 
+Result<resp::Reply> ClusterClient::fetch_slot_map(const io::Endpoint& endpoint) {
+  Result<resp::Reply> reply;
+  get_connection(endpoint).send_command({"CLUSTER", "SLOTS"}, reply);
+  wait_for_replies(kTopologyTimeout);
+  const bool may_be_endpoint = reply ? reply->elements.size() == 1
+                                     : reply.error().message.contains("cluster support disabled");
+  if (!may_be_endpoint) return reply;
+  Result<resp::Reply> direct_reply;
+  get_connection(endpoint).send_command({"CLUSTER", "SLOTS", "DIRECT"}, direct_reply);
+  wait_for_replies(kTopologyTimeout);
+  // Other servers refuse the option.
+  return direct_reply || is_unavailable(direct_reply.error()) ? direct_reply : reply;
+}
+
 Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
   Result<resp::Reply> reply;
   if (options_.allows_standalone) {
@@ -117,8 +131,7 @@ Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
     is_standalone_ = !reply->text.contains("\ncluster_enabled:1");
     if (is_standalone_) return adopt_standalone_primary(endpoint, reply->text);
   }
-  get_connection(endpoint).send_command({"CLUSTER", "SLOTS"}, reply);
-  wait_for_replies(kTopologyTimeout);
+  reply = fetch_slot_map(endpoint);
   if (!reply) return std::unexpected(reply.error());
 
   KEELKV_ASSIGN_OR_RETURN(const SlotMap slot_map, parse_slot_map(*reply, endpoint));

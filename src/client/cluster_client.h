@@ -110,6 +110,8 @@ class ClusterClient {
   std::vector<Result<resp::Reply>> attempt_requests(std::span<const Request> requests);
   Result<std::vector<resp::Reply>> broadcast_commands(std::span<const Command> commands,
                                                       bool is_fenced);
+  // Returns the shards' own addresses also if `endpoint` serves all of them.
+  Result<resp::Reply> fetch_slot_map(const io::Endpoint& endpoint);
   Status fetch_topology(const io::Endpoint& endpoint);
   Status adopt_standalone_primary(const io::Endpoint& endpoint, std::string_view info);
 

@@ -5,9 +5,9 @@
 namespace keelkv::client {
 namespace {
 
-constexpr std::string_view kTransientCodes[] = {"ASK",        "BUSY",     "CLUSTERDOWN", "LOADING",
-                                                "MASTERDOWN", "MOVED",    "NOREPLICAS",  "READONLY",
-                                                "TRYAGAIN",   "UNCERTAIN"};
+constexpr std::string_view kTransientCodes[] = {
+    "ASK",        "BUSY",     "CLUSTERDOWN", "LOADING",     "MASTERDOWN", "MOVED",
+    "NOREPLICAS", "READONLY", "TRYAGAIN",    "UNAVAILABLE", "UNCERTAIN"};
 
 Result<resp::Reply> convert_error_reply(resp::Reply reply, const io::Endpoint& endpoint) {
   if (!reply.is_error()) return reply;

@@ -151,6 +151,19 @@ void add_phase_metrics(Worker& worker, MetricSet& metrics) {
   }
 }
 
+void add_endpoint_metrics(ClientPort& port, MetricSet& metrics) {
+  MetricSet::Labels labels = {{"kind", std::string(get_endpoint_name(port.get_endpoint_kind()))}};
+  if (port.get_worker().get_index() == 0) {
+    metrics.add_gauge("keelkv_endpoint_ready", "Whether a load balancer should use the endpoint.",
+                      port.describe_endpoint_problem().empty() ? 1 : 0, labels);
+  }
+  labels.emplace_back("worker", fmt::to_string(port.get_worker().get_index()));
+  metrics.add_gauge("keelkv_endpoint_connections", "Clients of an endpoint.",
+                    port.get_connections().size(), labels);
+  metrics.add_counter("keelkv_endpoint_input_bytes_total", "Requests that an endpoint received.",
+                      port.get_statistics().input_bytes, labels);
+}
+
 void scrape_worker(Worker& worker, Scrape& scrape) {
   MetricSet metrics;
   add_phase_metrics(worker, metrics);
@@ -162,6 +175,7 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
                     {{"worker", fmt::to_string(worker.get_index())}});
   for (const auto& [index, port] : worker.get_ports()) {
     if (port->find_copy() != nullptr) add_copy_metrics(*port, metrics);
+    if (port->is_endpoint()) add_endpoint_metrics(*port, metrics);
   }
   const std::lock_guard lock(scrape.mutex);
   scrape.metrics.merge(metrics);
@@ -227,7 +241,8 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
   io::add_certificate_metric(
       metrics, io::get_earliest_expiry_time({node.client_tls.get(), node.peer_context.tls.get()}));
   // Prometheus sees no increase in a series that begins with its first errors.
-  for (const char* code : {"CLUSTERDOWN", "ERR", "MOVED", "NOAUTH", "NOPERM", "OOM", "UNCERTAIN"}) {
+  for (const char* code :
+       {"CLUSTERDOWN", "ERR", "MOVED", "NOAUTH", "NOPERM", "OOM", "UNAVAILABLE", "UNCERTAIN"}) {
     scrape.error_counts.try_emplace(code);
   }
   for (const auto& [code, count] : scrape.error_counts) {

@@ -11,7 +11,7 @@ from harness.resp import DEFAULT_TIMEOUT_S, Connection, ReplyError
 SLOT_COUNT = 16384
 # The server promises that a command answered with one of these codes was not executed.
 NOT_EXECUTED_CODES = frozenset(
-    "MOVED ASK TRYAGAIN CLUSTERDOWN LOADING READONLY MASTERDOWN NOREPLICAS".split()
+    "MOVED ASK TRYAGAIN CLUSTERDOWN LOADING READONLY MASTERDOWN NOREPLICAS UNAVAILABLE".split()
 )
 
 

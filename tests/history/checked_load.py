@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from harness import BenchProcess, LocalCluster, wait_until
+from harness import ENDPOINT_KINDS, BenchProcess, LocalCluster, wait_until
 from history.linearizability import check_history
 from history.operations import Operation, save_history
 from history.recorder import Recorder, summarize_history
@@ -21,6 +21,8 @@ class CheckedLoad:
     """Runs from `start` until `finish`. `game_options` override options of `keelkv bench`.
 
     With `has_site_clients`, clients of all three site addresses share the keys with direct ones.
+    With `has_endpoint_clients`, so do clients of every endpoint, and a part of the game uses the
+    cluster endpoints.
     """
 
     def __init__(
@@ -28,14 +30,22 @@ class CheckedLoad:
         cluster: LocalCluster,
         has_site_clients: bool = False,
         type_names: Sequence[str] = DEFAULT_TYPE_NAMES,
+        has_endpoint_clients: bool = False,
         **game_options: Any,
     ) -> None:
         self.cluster = cluster
         sites = cluster.get_status().get("sites", []) if has_site_clients else []
         seeds = {site["name"]: site["client_addresses"] for site in sites}
+        kinds = ENDPOINT_KINDS if has_endpoint_clients else ()
+        self.endpoints = [address for kind in kinds for address in cluster.get_endpoints(kind)]
         self.recorder = Recorder(
-            cluster.seed_addresses, type_names=type_names, site_seed_addresses=list(seeds.values())
+            cluster.seed_addresses,
+            type_names=type_names,
+            site_seed_addresses=list(seeds.values()),
+            endpoint_addresses=self.endpoints,
         )
+        if self.endpoints:
+            seeds["endpoints"] = cluster.get_endpoints("cluster")
         if seeds:
             seeds["direct"] = cluster.seed_addresses
             game_options["client_site"] = [

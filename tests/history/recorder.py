@@ -10,7 +10,8 @@ Four kinds of client share a few contended keys:
   writes, so it has seen the newest state when its copy is demoted.
 - A resender repeats requests with idempotency tokens: all of unknown outcome, and some answered.
 
-There are clients of each kind for the direct ports, and for each site whose addresses are given.
+There are clients of each kind for the direct ports, for each site whose addresses are given, and
+for each endpoint that is given.
 """
 
 import asyncio
@@ -33,13 +34,14 @@ from history.registers import DEFAULT_TYPE_NAMES, EXPIRY_MS, REGISTER_TYPES, Com
 
 # The errors that docs/developers/clients.md allows. Any other, even ASK or TRYAGAIN, is a
 # violation.
-REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT"}
+REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT", "UNAVAILABLE"}
 # Only these commands of the workload may also be refused with UNBLOCKED.
 BLOCKING_POPS = {"BLPOP", "BZPOPMAX"}
 UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
 # A key is replaced after this many answered operations, which bounds the search per key.
 OPERATIONS_PER_KEY = 300
 ROUTED_CLIENTS_PER_SITE = 4
+CLIENTS_PER_ENDPOINT = 2
 REQUEST_TIMEOUT_S = 0.3
 RETRY_INTERVAL_S = 0.01
 TOPOLOGY_INTERVAL_S = 0.05
@@ -120,6 +122,7 @@ class Recorder:
         setup_commands: Sequence[Command] = (),
         clock_error_ms: int = DEFAULT_CLOCK_ERROR_MS,
         site_seed_addresses: Sequence[Sequence[str]] = (),
+        endpoint_addresses: Sequence[str] = (),
     ) -> None:
         self.operations: list[Operation] = []
         # By server address. Other threads may read it to wait for progress.
@@ -127,6 +130,7 @@ class Recorder:
         self._views = [
             View(list(seed_addresses), client_count),
             *(View(list(seeds), ROUTED_CLIENTS_PER_SITE) for seeds in site_seed_addresses if seeds),
+            *(View([address], CLIENTS_PER_ENDPOINT) for address in endpoint_addresses),
         ]
         self._setup_commands = list(setup_commands)
         self._min_lifetime_ns = max(0, EXPIRY_MS - clock_error_ms) * 1_000_000

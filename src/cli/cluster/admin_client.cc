@@ -21,7 +21,7 @@ std::unexpected<Error> convert_error(const Error& error, const io::Endpoint& end
       cause.starts_with("WRONGPASS")) {
     return make_error(ErrorCode::kPermissionDenied, "{} (see --user and --password-file)", cause);
   }
-  if (cause.starts_with("CLUSTERDOWN")) {
+  if (cause.starts_with("CLUSTERDOWN") || cause.starts_with("UNAVAILABLE")) {
     return make_error(ErrorCode::kUnavailable,
                       "{}. In an outage, run `status` or `force-recover` with `--config FILE` in "
                       "place of --address",

@@ -58,7 +58,14 @@ std::vector<control::ShardRoute> restore_slot_owners(const TopologyView& view,
   return shards;
 }
 
-void execute_slots(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+// The tools that transfer data address each shard by itself, and ask an endpoint with DIRECT.
+void execute_slots(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const bool is_direct = arguments.size() == 3 && is_keyword(arguments[2], "direct");
+  if (arguments.size() > 2 && !is_direct) throw_arity_error("cluster|slots");
+  if (is_direct && session.get_port().is_endpoint()) {
+    return TopologyView{.shards = session.get_port().get_topology().shards, .self = {}}.write_slots(
+        reply);
+  }
   TopologyView view = make_initialized_view(session);
   std::vector<control::ShardRoute> shards;
   if (get_client_library(session.get_info().library_name).needs_current_slot_owners) {
@@ -148,7 +155,7 @@ constexpr CommandSpec make_unsupported_row(std::string_view name) {
 constexpr RowFactory make_row{};
 
 constexpr std::array kCommands{
-    make_session_row<execute_slots>("cluster|slots", 2, kAnyRole, 0),
+    make_session_row<execute_slots>("cluster|slots", -2, kAnyRole, 0, "[DIRECT]"),
     make_session_row<execute_shards>("cluster|shards", 2, kAnyRole, 0),
     make_session_row<execute_nodes>("cluster|nodes", 2, kAnyRole, 0),
     make_session_row<execute_info>("cluster|info", 2, kAnyRole, 0),

@@ -317,6 +317,8 @@ void WorkerLinks::receive_worker_items() {
 Link::Acceptor WorkerLinks::make_acceptor() {
   return [this](Link& link, StreamNumber number, ShardId shard_id, const StreamRequest& request) {
     ClientPort* const port = worker_.find_port(shard_id);
+    if (port != nullptr && request.feed_topic)
+      return port->get_feeds().accept_feed(link, number, *request.feed_topic);
     return port != nullptr && port->get_primary_streams().accept_stream(link, number, request);
   };
 }
