@@ -19,6 +19,7 @@ struct ClusterArguments {
   bool may_close_site_addresses = false;
   std::uint32_t shard_count = 0;
   std::optional<ShardId> shard_id;
+  std::string slots;
   std::string node_name;
   std::optional<std::string> site_name;
   std::string successor_name;
@@ -64,6 +65,7 @@ class ClusterCommandBuilder {
 
   void add_commands() {
     add_status();
+    add_load_commands();
     add_sizing_commands();
     add_node_commands();
     add_drain_commands();
@@ -128,6 +130,23 @@ class ClusterCommandBuilder {
         status.add_flag("--watch", arguments_->should_watch, "Refresh every second");
     status.add_flag("--check", arguments_->should_check, "Exit with code 1 if there is a problem")
         ->excludes(watch);
+  }
+
+  void add_load_commands() {
+    add_command("top", "Show the hottest workers, shards, slots, keys and users",
+                [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                  return operations.print_load(arguments.as_json);
+                })
+        .add_flag("--json", arguments_->as_json, "Print JSON");
+    CLI::App& move =
+        add_command("move-slots", "Move slots to a shard online; returns when they have moved",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.move_slots(arguments.slots, *arguments.shard_id);
+                    });
+    move.add_option("--slots", arguments_->slots, "One slot or a range")
+        ->required()
+        ->type_name("FIRST-LAST");
+    move.add_option("--to", arguments_->shard_id, "Shard that takes the slots")->required();
   }
 
   void add_sizing_commands() {

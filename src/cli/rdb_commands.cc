@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "backup/dry_run_target.h"
+#include "base/slot_parsing.h"
 #include "cli/migration_options.h"
 #include "cli/subcommands.h"
 #include "migration/live_import.h"
@@ -162,15 +163,9 @@ struct ExportArguments {
 Result<SlotSet> parse_slot_ranges(std::span<const std::string> ranges) {
   SlotSet slots;
   for (const std::string_view range : ranges) {
-    const std::size_t separator = range.find('-');
-    const auto first = resp::parse_int64(range.substr(0, separator));
-    const auto last = resp::parse_int64(range.substr(separator + 1));
-    if (!first || !last || *first > *last || std::cmp_greater_equal(*last, kSlotCount)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--slots: {:?} is not a slot or an ascending range within 0-{}", range,
-                        kSlotCount - 1);
-    }
-    for (std::int64_t slot = *first; slot <= *last; ++slot) slots.set(slot);
+    const Result<SlotRange> parsed = parse_slot_range(range);
+    if (!parsed) return make_error(parsed.error().code, "--slots: {}", parsed.error().message);
+    slots |= make_slot_set({*parsed});
   }
   return ranges.empty() ? ~slots : slots;
 }

@@ -131,6 +131,8 @@ struct ControllerSettings {
   bool spread_primaries = true;
   // A preferred copy takes its shard back once its node has been reachable for this long.
   Duration spread_primaries_after = 10s;
+  // Moves slots and primaries off a saturated worker that has far more load than the others.
+  bool spread_load = true;
 };
 
 // Holds [security.client_tls] and [security.peer_tls]. The files are in PEM format.

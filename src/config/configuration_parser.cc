@@ -83,6 +83,7 @@ void read_controller(TableReader& reader, ControllerSettings& settings) {
   reader.read_boolean("trim_when_disk_is_low", settings.trim_when_disk_is_low);
   reader.read_boolean("spread_primaries", settings.spread_primaries);
   reader.read_duration("spread_primaries_after", settings.spread_primaries_after, 0s);
+  reader.read_boolean("spread_load", settings.spread_load);
 }
 
 void read_tls(TableReader& reader, TlsSettings& settings) {

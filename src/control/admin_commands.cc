@@ -8,9 +8,11 @@
 
 #include "base/check.h"
 #include "base/random.h"
+#include "base/slot_parsing.h"
 #include "control/control_node.h"
 #include "control/data_node_sets.h"
-#include "control/planning/draining.h"
+#include "control/load_report.h"
+#include "control/planning/map_requests.h"
 #include "control/planning/planner.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
@@ -49,6 +51,16 @@ Status submit_request(ControlNode& node, const MapRequest& request, const AdminC
     result ? call.reply(json) : call.reply(std::unexpected(result.error()));
   });
   return {};
+}
+
+// A controller of an older release could not decode `request`, and so not refuse it.
+Status submit_version_4_request(ControlNode& node, const MapRequest& request,
+                                const AdminCall& call) {
+  if (node.get_map().is_initialized() && node.get_map().get_version() < ClusterVersion::k4) {
+    MapEditor editor(node.get_map());
+    return apply_map_request(editor, node.get_view(), request);
+  }
+  return submit_request(node, request, call);
 }
 
 Status report_status(ControlNode& node, const AdminCall& call) {
@@ -91,12 +103,18 @@ Status set_drained(ControlNode& node, const AdminCall& call) {
     return make_error(ErrorCode::kInvalidArgument, "expected NODE or SITE, not {:?}",
                       call.arguments[0].substr(0, kMaxQuotedLength));
   }
-  // A controller of an older release could not decode the request, and so not refuse it.
-  if (node.get_map().is_initialized() && node.get_map().get_version() < ClusterVersion::k4) {
-    MapEditor editor(node.get_map());
-    return apply_drain_request(editor, request);
-  }
-  return submit_request(node, request, call);
+  return submit_version_4_request(node, request, call);
+}
+
+Status move_slots(ControlNode& node, const AdminCall& call) {
+  KEELKV_ASSIGN_OR_RETURN(const SlotRange slots, parse_slot_range(call.arguments[0]));
+  KEELKV_ASSIGN_OR_RETURN(const ShardId target, parse_number(call.arguments[1]));
+  return submit_version_4_request(node, SlotAssignment{target, {slots}}, call);
+}
+
+Status report_load(ControlNode& node, const AdminCall& call) {
+  call.reply(make_load_report(node.get_map(), node.get_view()));
+  return {};
 }
 
 Status rebalance(ControlNode& node, const AdminCall& call) {
@@ -323,6 +341,8 @@ constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|status", report_status},
     {"keelkv|init", initialize_cluster},
     {"keelkv|reshard", reshard},
+    {"keelkv|move-slots", move_slots},
+    {"keelkv|top", run_with_refreshed_view<report_load>},
     {"keelkv|rebalance", rebalance},
     {"keelkv|finalize-upgrade", finalize_upgrade},
     {"keelkv|add-node", add_node},

@@ -94,6 +94,14 @@ enum class PrimaryRebalancing : std::uint8_t {
   kHandOver,  // It ends when the preferred nodes have the primaries.
 };
 
+// These slots have yet to move to the shard `target`, wherever they are now.
+struct SlotAssignment {
+  ShardId target = 0;
+  std::vector<SlotRange> slots;
+
+  bool operator==(const SlotAssignment&) const = default;
+};
+
 struct ClusterRecord {
   static constexpr std::size_t kReleasedFieldCount = 5;
   std::string id;  // It is empty until the cluster is initialized.
@@ -102,6 +110,9 @@ struct ClusterRecord {
   std::uint64_t next_move_id = 1;
   bool is_rebalancing = false;
   PrimaryRebalancing primary_rebalancing = PrimaryRebalancing::kChoose;
+  // These two need ClusterVersion::k4. While the first is set, only the second moves slots.
+  bool has_unequal_shares = false;
+  std::vector<SlotAssignment> slot_assignments = {};
 
   bool operator==(const ClusterRecord&) const = default;
 };

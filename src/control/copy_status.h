@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/slot.h"
 #include "base/types.h"
+#include "control/copy_load.h"
 #include "log/client/clock_offsets.h"
 #include "log/client/log_session.h"
 
@@ -67,6 +68,7 @@ struct CopyStatus {
   // bit set. Otherwise it is 0.
   std::uint64_t committed_digest = 0;
   bool was_commit_primary = false;  // This copy was the primary of `commit_epoch`.
+  CopyLoad load;
 
   // Unlike `memory_bytes`, this is about equal in all copies that have the same data.
   std::uint64_t get_uncompressed_bytes() const { return memory_bytes + saved_bytes; }

@@ -71,9 +71,10 @@ struct EditSharedState {
   std::vector<std::string> arguments;
 };
 
-using MapRequest = std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount,
-                                SetPreferredNodes, StartRebalancing, EditSharedState,
-                                FinalizeUpgrade, AbandonShard, ConfirmRemovals, SetDrained>;
+using MapRequest =
+    std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount, SetPreferredNodes,
+                 StartRebalancing, EditSharedState, FinalizeUpgrade, AbandonShard, ConfirmRemovals,
+                 SetDrained, SlotAssignment>;
 
 // Represents the client on whose behalf a node makes a request.
 struct Requester {

@@ -14,8 +14,10 @@ KEELKV_MAP_STRUCT(control::ShardRecord, ShardRecord, id, state, initial_slots, s
                   preferred_node);
 KEELKV_MAP_STRUCT(control::LogRecord, LogRecord, id, nodes, incoming_node);
 KEELKV_MAP_STRUCT(control::SlotMove, SlotMove, id, source, target, slots);
+KEELKV_MAP_STRUCT(control::SlotAssignment, SlotAssignment, target, slots);
 KEELKV_MAP_STRUCT(control::ClusterRecord, ClusterRecord, id, target_shard_count, next_shard_id,
-                  next_move_id, is_rebalancing, primary_rebalancing);
+                  next_move_id, is_rebalancing, primary_rebalancing, has_unequal_shares,
+                  slot_assignments);
 KEELKV_MAP_STRUCT(control::EraseNode, EraseNode, name);
 KEELKV_MAP_STRUCT(control::EraseShard, EraseShard, id);
 KEELKV_MAP_STRUCT(control::EraseSlotMove, EraseSlotMove, id);
@@ -38,7 +40,7 @@ KEELKV_MAP_STRUCT(control::SetDrained, SetDrained, name, is_site, is_drained);
 KEELKV_MAP_STRUCT(control::EditSharedState, EditSharedState, kind, arguments);
 KEELKV_MAP_VARIANT(control::MapRequest, MapRequest, initialize_cluster, add_node, remove_node,
                    set_shard_count, set_preferred_nodes, start_rebalancing, edit_shared_state,
-                   finalize_upgrade, abandon_shard, confirm_removals, set_drained);
+                   finalize_upgrade, abandon_shard, confirm_removals, set_drained, slot_assignment);
 KEELKV_MAP_STRUCT(control::Requester, Requester, user_name, user_id, command);
 KEELKV_MAP_STRUCT(control::ControllerRequest, ControllerRequest, requester, change);
 KEELKV_MAP_STRUCT(control::PublishMap, PublishMap, min_lsn);
@@ -64,13 +66,17 @@ KEELKV_MAP_STRUCT(control::Request, Request, id, body, target_node);
 KEELKV_MAP_STRUCT(control::Broadcast, Broadcast, payload, target_nodes, source_node, process_id,
                   sequence);
 KEELKV_MAP_STRUCT(log::ClockOffset, ClockOffset, node, offset_ms);
+KEELKV_MAP_STRUCT(control::SlotLoad, SlotLoad, slots, accesses_per_second);
+KEELKV_MAP_STRUCT(control::NamedLoad, NamedLoad, name, accesses_per_second);
+KEELKV_MAP_STRUCT(control::CopyLoad, CopyLoad, worker_index, is_worker_saturated, slots, keys,
+                  users);
 KEELKV_MAP_STRUCT(control::CopyStatus, CopyStatus, shard_id, role, epoch, applied_lsn, commit_lsn,
                   snapshot_lsn, trim_lsn, snapshot_time, log_bytes, key_count, memory_bytes,
                   command_count, commit_latency_p99, load_percent, is_taking_snapshot, log_members,
                   owned_slots, finished_move_id, problem, has_primary_diverged, commands_per_second,
                   is_stalled, latest_import_move_id, commit_loss, wrong_clocks, last_change_lsn,
                   used_view_mask, is_forwarding, saved_bytes, commit_epoch, snapshot_epoch,
-                  log_lineage, committed_digest, was_commit_primary);
+                  log_lineage, committed_digest, was_commit_primary, load);
 KEELKV_MAP_STRUCT(control::StatusSubscription, StatusSubscription, level);
 KEELKV_MAP_STRUCT(control::FailureReport, FailureReport, nodes);
 KEELKV_MAP_STRUCT(log::PathDelay, PathDelay, node, site, sustained, peak, typical, usual_peak);

@@ -302,6 +302,7 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
       std::exchange(period_start_command_count_, get_statistics().command_count);
   commands_per_second_ = command_count / to_seconds(now - std::exchange(period_start_, now));
   get_hot_keys().advance_time(now);
+  get_load_sampler().finish_window(get_hot_keys(), now);
   prepare_links();
   const bool has_user_lease = get_context().users.has_lease(now);
   // A node that is cut off does not learn of the changes of its clients' cached keys.

@@ -25,10 +25,13 @@ class HotKeys {
 
   explicit HotKeys(MonotonicTime now) : current_{.start = now}, previous_{.start = now} {}
 
-  void record_access(std::string_view key) {
-    if (--accesses_until_sample_ == 0) [[unlikely]] {
-      record_sample(key);
+  // Returns whether the access is part of the sample.
+  bool record_access(std::string_view key) {
+    if (--accesses_until_sample_ > 0) [[likely]] {
+      return false;
     }
+    record_sample(key);
+    return true;
   }
 
   // Starts a new window if the current one is kWindow old.

@@ -164,6 +164,9 @@ control::CopyStatus ShardCopy::get_status() {
   if (shard_.get_rebuilder().is_unloaded()) status.problem = kUnloadedProblem;
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
+  if (status.role == control::CopyRole::kPrimary) status.load = port_.get_load_sampler().get_load();
+  status.load.worker_index = port_.get_worker().get_index();
+  status.load.is_worker_saturated = port_.get_worker().is_saturated();
   fill_committed_digest(status);
   snapshots_.fill_status(status);
   return status;

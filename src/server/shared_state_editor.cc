@@ -39,7 +39,7 @@ Status check_edit_size(Arguments arguments) {
 Status check_rule_version(const UserCodec& codec, std::string_view rule, ClusterVersion version) {
   const std::set<std::string_view> commands_of_version_4 = {
       "keelkv|confirm-stopped", "keelkv|read-slots", "keelkv|write-slots", "keelkv|drain",
-      "keelkv|undrain"};
+      "keelkv|undrain",         "keelkv|move-slots", "keelkv|top"};
   if (version >= ClusterVersion::k4 || (!rule.starts_with('+') && !rule.starts_with('-')))
     return {};
   for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));

@@ -115,6 +115,7 @@ void Worker::tick() {
   if (node_.configuration.server.spread_connections) balance_connections(now);
   if (now < next_report_time_) return;
   next_report_time_ = now + kReportInterval - (shard::Shard::kTickInterval / 2);
+  saturation_monitor_.record_sample(loop_.get_statistics(), now);
   report_copies();
 }
 

@@ -18,6 +18,7 @@
 #include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
 #include "server/outgoing_messages.h"
+#include "server/saturation_monitor.h"
 #include "server/shared_state.h"
 #include "server/worker_scheduler.h"
 #include "server/worker_shutdown.h"
@@ -85,6 +86,7 @@ class Worker {
   ClientPort* find_port(ShardId shard_id) const;
   // Nanoseconds, of all primaries that this worker has run.
   Histogram& get_commit_latency() { return commit_latency_; }
+  bool is_saturated() const { return saturation_monitor_.is_saturated(); }
   std::uint64_t get_dropped_message_count() const { return dropped_message_count_; }
 
  private:
@@ -107,6 +109,7 @@ class Worker {
   MonotonicTime last_tick_time_ = MonotonicClock::now();
   io::LoopStatistics last_statistics_;
   std::atomic<LoopLoad> load_;  // This describes the last tick interval. Other workers read it.
+  SaturationMonitor saturation_monitor_{last_tick_time_};
   Histogram commit_latency_;
 
   io::IterationHook broadcast_hook_;

@@ -10,6 +10,8 @@
 
 #include "base/cluster_version.h"
 #include "base/release.h"
+#include "base/slot_parsing.h"
+#include "cli/cluster/load_tables.h"
 #include "cli/cluster/status_table.h"
 #include "config/configuration.h"
 #include "control/planning/upgrading.h"
@@ -361,6 +363,12 @@ Status ClusterOperations::print_status(bool as_json, std::optional<Duration> wat
   }
 }
 
+Status ClusterOperations::print_load(bool as_json) {
+  KEELKV_ASSIGN_OR_RETURN(const Json report, start_change({"TOP"}));
+  print_text(as_json ? report.dump(2) + "\n" : format_load_tables(report));
+  return {};
+}
+
 Status ClusterOperations::check_status(bool as_json) {
   KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
   print_text(as_json ? status.dump(2) + "\n" : format_cluster_status(status));
@@ -598,6 +606,26 @@ Status ClusterOperations::reshard(std::uint32_t shard_count, bool may_close_site
     return describe_missing_primaries(status);
   }));
   print_text(fmt::format("The cluster has {} shards.\n", shard_count));
+  return {};
+}
+
+Status ClusterOperations::move_slots(const std::string& slots, ShardId target_id) {
+  KEELKV_ASSIGN_OR_RETURN(const SlotRange range, parse_slot_range(slots));
+  KEELKV_RETURN_IF_ERROR(start_change({"MOVE-SLOTS", slots, std::to_string(target_id)}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done([&](const Json& status) -> Result<std::string> {
+    if (!has_current_map(status)) return kOutdatedMapProgress;
+    SlotSet missing_slots = make_slot_set({range});
+    if (const Json* target = find_shard_status(status, target_id)) {
+      for (const Json& owned : target->at("slots"))
+        missing_slots &= ~make_slot_set({{owned.at(0), owned.at(1)}});
+    }
+    if (missing_slots.any() && !status.at("cluster").at("is_resharding")) {
+      return make_error(ErrorCode::kCancelled, "another change has taken {} of the slots elsewhere",
+                        missing_slots.count());
+    }
+    return describe_pending(missing_slots.count(), "slots to move");
+  }));
+  print_text(fmt::format("Shard {} has slots {}-{}.\n", target_id, range.first, range.last));
   return {};
 }
 

@@ -24,6 +24,7 @@ class ClusterOperations {
   Status print_status(bool as_json, std::optional<Duration> watch_interval);
   // Prints the status, and fails if it lists a problem.
   Status check_status(bool as_json);
+  Status print_load(bool as_json);
   Status initialize(std::uint32_t shard_count);
   // Each selects every shard if `shard_id` is empty.
   Status take_snapshots(std::optional<ShardId> shard_id);
@@ -38,6 +39,8 @@ class ClusterOperations {
   Status drain(const std::string& name, bool is_site);
   Status undrain(const std::string& name, bool is_site);
   Status reshard(std::uint32_t shard_count, bool may_close_site_addresses);
+  // `slots` is a slot or "FIRST-LAST".
+  Status move_slots(const std::string& slots, ShardId target_id);
   Status rebalance();
   Status finalize_upgrade(bool is_without_backup);
 

@@ -7,12 +7,13 @@
 #include "config/quantity.h"
 
 namespace keelkv::cli {
-namespace {
 
 std::string format_value(const Json& value) {
   if (value.is_null()) return "-";
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
+
+namespace {
 
 std::string format_size(const Json& value) {
   return config::format_byte_count(value.get<std::uint64_t>());

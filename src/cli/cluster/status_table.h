@@ -10,6 +10,9 @@ namespace keelkv::cli {
 
 using TableRow = std::vector<std::string>;
 
+// Returns a string without its quotes, and "-" for null.
+std::string format_value(const Json& value);
+
 // Left-aligns the columns. The first row is the heading.
 std::string format_table(const std::vector<TableRow>& rows);
 

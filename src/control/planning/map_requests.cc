@@ -10,6 +10,7 @@
 #include "control/planning/draining.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_assignments.h"
 #include "control/planning/slot_repair.h"
 #include "control/planning/upgrading.h"
 #include "control/site_views.h"
@@ -23,6 +24,7 @@ Status set_target_shard_count(MapEditor& editor, std::uint32_t shard_count) {
   KEELKV_RETURN_IF_ERROR(check_shard_count(shard_count));
   ClusterRecord cluster = editor.get_map().cluster;
   cluster.target_shard_count = shard_count;
+  cancel_slot_assignments(cluster);
   editor.apply_change(cluster);
   return {};
 }
@@ -145,6 +147,10 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardC
                     "for each copy; add data nodes, raise client_port_count, or repeat with "
                     "--close-site-addresses",
                     request.shard_count, fmt::join(full_nodes, ", "));
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const SlotAssignment& request) {
+  return assign_slots(editor, request);
 }
 
 Status apply_request(MapEditor& editor, const ClusterView&, const SetDrained& request) {

@@ -5,6 +5,7 @@
 #include "control/accepted_delays.h"
 #include "control/data_node_sets.h"
 #include "control/planning/draining.h"
+#include "control/planning/hot_workers.h"
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
@@ -89,6 +90,7 @@ std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInp
   plan_slot_map_repair(editor, input);
   plan_resharding(editor, input);
   plan_rebalancing(editor, input);
+  plan_hot_worker_relief(editor, input);
   return editor.get_changes();
 }
 

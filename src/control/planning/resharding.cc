@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "control/planning/slot_assignments.h"
 #include "control/planning/slot_repair.h"
 #include "control/shard_ids.h"
 #include "log/protocol/messages.h"
@@ -17,6 +18,8 @@ constexpr std::int64_t kMaxSlotsPerMove = 512;
 constexpr std::uint64_t kMaxBytesPerMove = kGiB;
 // Until its first move ends, a new shard is listed with a slot that it redirects.
 constexpr std::uint64_t kMaxBytesPerFirstMove = 4 * kMiB;
+// Imports of this size in all may run on one worker at a time.
+constexpr std::uint64_t kMaxBytesOfBriefImports = 4 * kMiB;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 3s;
 // A log node that returns may hold writes that a removed shard had lost. The settings table keeps
@@ -45,10 +48,11 @@ void erase_unused_lineages(MapEditor& editor, const ClusterView& view) {
   }
 }
 
-// Returns, for each shard, its slot count minus its share.
+// Returns, for each shard, its slot count minus its share. Unequal shares have no surplus.
 std::map<ShardId, std::int64_t> compute_surpluses(const ClusterMap& map) {
   const std::size_t share_count = map.cluster.target_shard_count;
   std::map<ShardId, std::int64_t> surpluses;
+  if (map.cluster.has_unequal_shares) return surpluses;
   for (const auto& [id, shard] : map.shards) {
     const std::size_t index = surpluses.size();
     const std::size_t share =
@@ -91,25 +95,21 @@ std::set<ShardId> list_moving_shards(const ClusterMap& map) {
   return shards;
 }
 
-// Pairs idle shards that have too many slots with those that have too few. A shard takes part in
-// one move at a time, so its surplus is exact when a move is planned.
+// Chooses the next moves among the idle shards. A shard takes part in one move at a time, so its
+// surplus is exact when a move is planned.
 class MoveSelection {
  public:
   MoveSelection(const ClusterMap& map, const ClusterView& view) : map_(map), view_(view) {
     const std::set<ShardId> moving_shards = list_moving_shards(map);
-    std::vector<Imbalance> targets;
-    for (const auto& [id, surplus] : compute_surpluses(map)) {
-      if (surplus == 0 || moving_shards.contains(id)) continue;
+    for (const auto& [id, shard] : map.shards) {
       // A move would make a shard serve the slots that it still owns after a forced recovery.
       const std::optional<LocatedCopy> primary = view.find_primary(id);
-      if (!primary || primary->status->owned_slots != map.shards.at(id).slots) continue;
-      (surplus > 0 ? sources_ : targets).push_back({id, std::abs(surplus)});
+      if (!moving_shards.contains(id) && primary && primary->status->owned_slots == shard.slots)
+        idle_shards_.insert(id);
     }
-    for (const auto& [id, move] : map.slot_moves) reserve_nodes(move.target);
-    for (const Imbalance& target : targets) {
-      if (moves_.size() == sources_.size()) break;
-      if (can_import(target.shard_id)) add_move(sources_[moves_.size()], target);
-    }
+    for (const auto& [id, move] : map.slot_moves) reserve_import(move);
+    pair_unequal_shards();
+    for (const SlotAssignment& assignment : map.cluster.slot_assignments) find_source(assignment);
   }
 
   // Their ids are not set.
@@ -117,54 +117,117 @@ class MoveSelection {
   const std::set<std::string>& get_full_nodes() const { return full_nodes_; }
 
  private:
-  struct Imbalance {
-    ShardId shard_id = 0;
-    std::int64_t slot_count = 0;
-  };
-
-  // An import takes up to half of a worker on each of the target's nodes. Two could saturate one.
-  void reserve_nodes(ShardId target_id) {
-    for (const CopyRecord& copy : map_.shards.at(target_id).copies) {
-      importing_nodes_.insert(copy.node);
+  void pair_unequal_shards() {
+    std::vector<std::pair<ShardId, std::int64_t>> sources;
+    std::vector<std::pair<ShardId, std::int64_t>> targets;
+    for (const auto& [id, surplus] : compute_surpluses(map_)) {
+      if (surplus != 0 && idle_shards_.contains(id))
+        (surplus > 0 ? sources : targets).emplace_back(id, std::abs(surplus));
+    }
+    for (const auto& [target, deficit] : targets) {
+      if (moves_.size() == sources.size()) break;
+      const auto [source, surplus] = sources[moves_.size()];
+      try_add_move(source, target, map_.shards.at(source).slots, std::min(surplus, deficit));
     }
   }
 
-  bool can_import(ShardId target_id) const {
-    return std::ranges::none_of(map_.shards.at(target_id).copies, [this](const CopyRecord& copy) {
-      return importing_nodes_.contains(copy.node);
-    });
+  void find_source(const SlotAssignment& assignment) {
+    if (!idle_shards_.contains(assignment.target)) return;
+    const SlotSet assigned_slots = make_slot_set(assignment.slots);
+    for (const auto& [id, shard] : map_.shards) {
+      if (id == assignment.target || !idle_shards_.contains(id)) continue;
+      const SlotSet slots = make_slot_set(shard.slots) & assigned_slots;
+      // The source keeps a slot until it has received others.
+      const auto count = std::min<std::int64_t>(slots.count(), count_slots(shard.slots) - 1);
+      if (count > 0 && try_add_move(id, assignment.target, make_slot_ranges(slots), count)) return;
+    }
   }
 
-  void add_move(const Imbalance& source, const Imbalance& target) {
-    const ShardRecord& shard = map_.shards.at(source.shard_id);
-    const std::uint64_t bytes_per_slot =
-        1 + view_.find_primary(shard.id)->status->memory_bytes / count_slots(shard.slots);
+  std::uint64_t get_memory_bytes(ShardId id) const {
+    const std::optional<LocatedCopy> copy = view_.find_newest_copy(id);
+    return copy ? copy->status->memory_bytes : kMaxBytesPerMove;
+  }
+
+  std::uint64_t estimate_slot_bytes(ShardId id) const {
+    return 1 +
+           get_memory_bytes(id) / std::max<std::size_t>(count_slots(map_.shards.at(id).slots), 1);
+  }
+
+  // The moving slots can have all the data of their shard, as under one hash tag.
+  std::uint64_t get_max_import_bytes(ShardId source) const {
+    return std::min(get_memory_bytes(source), kMaxBytesPerMove);
+  }
+
+  // Before version 4, a node may be of a release that does not report its workers.
+  WorkerId get_worker(const std::string& node, ShardId id) const {
+    const CopyStatus* const copy = view_.find_copy(node, id);
+    const bool is_known = copy != nullptr && map_.get_version() >= ClusterVersion::k4;
+    return {node, is_known ? copy->load.worker_index : 0};
+  }
+
+  void reserve_import(const SlotMove& move) {
+    for (const CopyRecord& copy : map_.shards.at(move.target).copies) {
+      worker_import_bytes_[get_worker(copy.node, move.target)] +=
+          estimate_slot_bytes(move.source) * count_slots(move.slots);
+      node_import_bytes_[copy.node] += get_max_import_bytes(move.source);
+    }
+  }
+
+  // An import takes up to half of a worker on each of the target's nodes, so only brief ones share
+  // one. A target learns late of the memory that other imports take, so a node needs room for all.
+  bool can_add_import(const CopyRecord& copy, const SlotMove& move) {
+    const NodeView& node = view_.get_node(copy.node);
+    const auto imports = node_import_bytes_.find(copy.node);
+    if (imports == node_import_bytes_.end()) return true;
+    const std::uint64_t worker_bytes = worker_import_bytes_[get_worker(copy.node, move.target)];
+    const std::uint64_t move_bytes = estimate_slot_bytes(move.source) * count_slots(move.slots);
+    return (worker_bytes == 0 || worker_bytes + move_bytes <= kMaxBytesOfBriefImports) &&
+           (!node.is_reachable ||
+            node.get_used_bytes() + imports->second + get_max_import_bytes(move.source) <=
+                kMaxFillRatio * node.capacity_bytes);
+  }
+
+  // Moves the last of `slots`, but at most `max_count`.
+  bool try_add_move(ShardId source, ShardId target, const std::vector<SlotRange>& slots,
+                    std::int64_t max_count) {
+    const ShardRecord& target_shard = map_.shards.at(target);
+    const std::uint64_t bytes_per_slot = estimate_slot_bytes(source);
     const std::uint64_t max_bytes =
-        map_.shards.at(target.shard_id).slots.empty() ? kMaxBytesPerFirstMove : kMaxBytesPerMove;
+        target_shard.slots.empty() ? kMaxBytesPerFirstMove : kMaxBytesPerMove;
     const auto size_limit = std::max<std::int64_t>(1, max_bytes / bytes_per_slot);
-    std::int64_t count =
-        std::min({source.slot_count, target.slot_count, kMaxSlotsPerMove, size_limit});
+    std::int64_t count = std::min({max_count, kMaxSlotsPerMove, size_limit});
     // A node that also has the source holds the slots twice until the move ends. The target stops
     // an import that is larger than this estimate.
-    for (const CopyRecord& copy : map_.shards.at(target.shard_id).copies) {
+    for (const CopyRecord& copy : target_shard.copies) {
       const NodeView& node = view_.get_node(copy.node);
       if (!node.is_reachable) continue;
       const auto fitting_count = static_cast<std::int64_t>(
           (kMaxFillRatio * node.capacity_bytes - node.get_used_bytes()) / bytes_per_slot);
-      if (fitting_count < 1) full_nodes_.insert(copy.node);
+      if (fitting_count < 1 && !node_import_bytes_.contains(copy.node))
+        full_nodes_.insert(copy.node);
       count = std::min(count, fitting_count);
     }
-    if (count < 1) return;
-    moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
-    reserve_nodes(target.shard_id);
+    if (count < 1) return false;
+    const SlotMove move{0, source, target, select_last_slots(slots, count)};
+    if (!std::ranges::all_of(target_shard.copies,
+                             [&](const CopyRecord& copy) { return can_add_import(copy, move); })) {
+      return false;
+    }
+    moves_.push_back(move);
+    reserve_import(move);
+    idle_shards_.erase(source);
+    idle_shards_.erase(target);
+    return true;
   }
 
   const ClusterMap& map_;
   const ClusterView& view_;
-  std::vector<Imbalance> sources_;
+  std::set<ShardId> idle_shards_;
   std::vector<SlotMove> moves_;
   std::set<std::string> full_nodes_;
-  std::set<std::string> importing_nodes_;
+  // These two describe the running and the selected moves: their expected and their largest size.
+  std::map<WorkerId, std::uint64_t> worker_import_bytes_;
+  std::map<std::string, std::uint64_t> node_import_bytes_;
 };
 
 void start_moves(MapEditor& editor, const ClusterView& view) {
@@ -217,6 +280,8 @@ std::size_t count_misplaced_slots(const ClusterMap& map) {
   for (const auto& [id, surplus] : compute_surpluses(map)) {
     count += std::max<std::int64_t>(surplus, 0);
   }
+  for (const SlotAssignment& assignment : map.cluster.slot_assignments)
+    count += count_slots(assignment.slots);
   return count;
 }
 
@@ -231,6 +296,8 @@ std::set<ShardId> list_growing_shards(const ClusterMap& map) {
     if (surplus < 0) shards.insert(id);
   }
   for (const auto& [id, move] : map.slot_moves) shards.insert(move.target);
+  for (const SlotAssignment& assignment : map.cluster.slot_assignments)
+    shards.insert(assignment.target);
   return shards;
 }
 
@@ -256,6 +323,7 @@ void plan_resharding(MapEditor& editor, const PlanningInput& input) {
   if (!is_resharding(editor.get_map()) || has_unknown_moves(editor.get_map(), input.view)) return;
   const bool is_idle = editor.get_map().slot_moves.empty();
   finish_moves(editor, input.view);
+  finish_slot_assignments(editor);
   start_moves(editor, input.view);
   if (is_idle && input.now - input.last_change_time >= kEmptyShardLifetime) {
     delete_empty_shards(editor, input.view);

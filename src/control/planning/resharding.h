@@ -1,5 +1,6 @@
 // Moves slots until ClusterRecord::target_shard_count shards own equal shares. Those are the shards
-// with the lowest ids; the others are emptied and deleted.
+// with the lowest ids; the others are emptied and deleted. While the shares are unequal, it
+// carries out ClusterRecord::slot_assignments instead.
 #pragma once
 
 #include <set>

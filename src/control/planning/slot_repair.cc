@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/planning/resharding.h"
+#include "control/planning/slot_assignments.h"
 #include "control/shard_ids.h"
 
 namespace keelkv::control {
@@ -293,6 +294,7 @@ Status abandon_shard(MapEditor& editor, const ClusterView& view, ShardId id) {
   editor.apply_change(recipient);
   cluster.target_shard_count =
       std::min<std::uint32_t>(cluster.target_shard_count, map.shards.size());
+  cancel_slot_assignments(cluster);
   editor.apply_change(cluster);
   return {};
 }

@@ -86,6 +86,8 @@ constexpr std::array kCommands{
     make_keelkv_row("keelkv|status", 2, {}, kAllowUnconfirmed),
     make_keelkv_row("keelkv|init", 3, "shard-count", kAllowUnconfirmed),
     make_keelkv_row("keelkv|reshard", -3, "shard-count [CLOSE-SITE-ADDRESSES]"),
+    make_keelkv_row("keelkv|move-slots", 4, "first-last shard"),
+    make_keelkv_row("keelkv|top", 2, {}),
     make_keelkv_row("keelkv|rebalance", 2, {}),
     make_keelkv_row("keelkv|finalize-upgrade", -2, "[NOBACKUP]"),
     make_keelkv_row("keelkv|add-node", 4, "name configuration-text"),

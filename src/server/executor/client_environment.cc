@@ -161,4 +161,8 @@ void ClientEnvironment::discard_attempt() {
   is_in_nested_command_ = false;
 }
 
+void ClientEnvironment::record_load_sample(std::string_view key) {
+  port_.get_load_sampler().record_sample(key, session_.get_user_name());
+}
+
 }  // namespace keelkv::server

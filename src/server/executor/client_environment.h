@@ -46,7 +46,8 @@ class ClientEnvironment final : public RequestEnvironment {
   [[gnu::always_inline]] void run_handler(const commands::CommandSpec& spec,
                                           commands::Arguments arguments,
                                           store::Transaction& transaction) {
-    if (spec.keys.first == 1) port_.get_hot_keys().record_access(arguments[1]);
+    if (spec.keys.first == 1 && port_.get_hot_keys().record_access(arguments[1]))
+      record_load_sample(arguments[1]);
     begin_command_messages();
     commands::CommandContext context{transaction, arguments, reply_, *this};
     const std::uint64_t lookup_count = transaction.get_lookup_count();
@@ -95,6 +96,7 @@ class ClientEnvironment final : public RequestEnvironment {
   void record_token_replay() override { ++port_.get_statistics().replayed_token_count; }
 
  private:
+  [[gnu::cold]] void record_load_sample(std::string_view key);
   shard::Shard& get_shard() const { return *port_.find_shard(); }
   void handle_work_limit(std::size_t unit_count) override;
 

@@ -18,7 +18,8 @@ PortExecutor::PortExecutor(const ExecutorContext& context, control::CopyAddress 
       locator_(context.state, context.node_name, std::move(self)),
       outbox_(context.settings, subscriptions_),
       recorder_(context.settings, context.commands.get_commands().size()),
-      hot_keys_(now) {}
+      hot_keys_(now),
+      load_sampler_(now) {}
 
 void PortExecutor::set_shard(shard::Shard* shard) {
   demotion_time_ = MonotonicTime::min();

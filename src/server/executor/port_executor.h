@@ -30,6 +30,7 @@
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/primary_stream.h"
 #include "server/hot_keys.h"
+#include "server/load_sampler.h"
 
 namespace keelkv::server {
 
@@ -226,6 +227,7 @@ class PortExecutor : private store::KeyObserver {
   // While another thread has the engine, this repeats the previous result.
   const ScriptStatistics& get_script_statistics();
   HotKeys& get_hot_keys() { return hot_keys_; }
+  LoadSampler& get_load_sampler() { return load_sampler_; }
   AclLog& get_acl_log() { return acl_log_; }
 
  private:
@@ -260,6 +262,7 @@ class PortExecutor : private store::KeyObserver {
   MessageOutbox outbox_;
   CallRecorder recorder_;
   HotKeys hot_keys_;
+  LoadSampler load_sampler_;
   BlockingRegistry blocked_commands_;
   WatchRegistry watches_;
   TrackingRegistry tracking_{*this, get_context().memory_budget};

@@ -149,6 +149,15 @@ void ModelCluster::append_records(Shard& shard) const {
   }
 }
 
+std::map<WorkerId, std::uint64_t> ModelCluster::sum_worker_loads() const {
+  std::map<WorkerId, std::uint64_t> sums;
+  for (const auto& [id, shard] : shards_) {
+    std::uint64_t& sum = sums[{shard.primary, id % worker_count}];
+    for (const auto& [slot, load] : slot_loads) sum += shard.owned_slots[slot] ? load : 0;
+  }
+  return sums;
+}
+
 void ModelCluster::report_copy(ShardId id, const std::string& node) {
   const Shard& shard = shards_.at(id);
   CopyStatus status{.shard_id = id,
@@ -159,6 +168,14 @@ void ModelCluster::report_copy(ShardId id, const std::string& node) {
                     .finished_move_id = shard.finished_move_id,
                     .commands_per_second = commands_per_second[id]};
   status.owned_slots = shard.owned_ranges;
+  status.load.worker_index = id % worker_count;
+  if (status.role == CopyRole::kPrimary && !slot_loads.empty()) {
+    status.load.is_worker_saturated =
+        sum_worker_loads()[{node, id % worker_count}] > saturating_load;
+    for (const auto& [slot, load] : slot_loads) {
+      if (shard.owned_slots[slot]) status.load.slots.push_back({{slot, slot}, load});
+    }
+  }
   if (shard.copy_ages.at(node) < kLoadStepCount) status.role = CopyRole::kLoading;
   for (const std::string& member : shard.members) {
     const Lsn lag = shard.member_lags.at(status.log_members.size());

@@ -38,12 +38,17 @@ class ModelCluster {
   std::size_t count_log_members(const std::string& node) const;
   const std::string& get_primary(ShardId id) const { return shards_.at(id).primary; }
   const SlotSet& get_owned_slots(ShardId id) const { return shards_.at(id).owned_slots; }
+  // Adds `slot_loads` up for the worker of each slot's primary.
+  std::map<WorkerId, std::uint64_t> sum_worker_loads() const;
 
   ClusterMap map;
   ClusterView view;
   config::ControllerSettings settings{.replace_node_after = 5s, .spread_primaries_after = 2s};
   std::map<ShardId, std::uint64_t> memory_bytes;
   std::map<ShardId, std::uint64_t> commands_per_second;
+  std::map<Slot, std::uint64_t> slot_loads;  // The unit is accesses per second.
+  std::uint64_t saturating_load = 0;         // A worker with more than this is saturated.
+  std::uint32_t worker_count = 1;            // Each node has the same shards on the same worker.
   // By log node: the records that each of its members stores per step, if not kRecordsPerStep.
   std::map<std::string, Lsn> log_node_speeds;
   std::uint64_t record_bytes = 0;  // Each log is trimmed to one record.
