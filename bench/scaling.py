@@ -1,6 +1,6 @@
 """Measures many shards on one machine, and resharding under load. Prints one JSON line.
 
-usage: PYTHONPATH=tests python3 bench/scaling.py {shards,reshard-game,reshard-leaderboard} [SIZE]
+usage: PYTHONPATH=tests python3 bench/scaling.py EXPERIMENT [SIZE]
 """
 
 import argparse
@@ -8,10 +8,11 @@ import json
 import re
 import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from harness import BenchProcess, LocalCluster
+from harness import BenchProcess, Connection, LocalCluster
 
 IDLE_MEASUREMENT_S = 5
 WORKER_COUNT = 4
@@ -22,10 +23,14 @@ NANOSECONDS_PER_SECOND = 1e9
 Result = dict[str, Any]
 
 
-def read_cpu_seconds(pid: int) -> float:
+def read_cpu_seconds(pid: int, thread_name: str = "") -> float:
     """Uses the scheduler's counters, since clock ticks are too coarse for an idle process."""
-    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return sum(int(path.read_text().split()[0]) for path in paths) / NANOSECONDS_PER_SECOND
+    nanoseconds = sum(
+        int((task / "schedstat").read_text().split()[0])
+        for task in Path(f"/proc/{pid}/task").iterdir()
+        if (task / "comm").read_text().startswith(thread_name)
+    )
+    return nanoseconds / NANOSECONDS_PER_SECOND
 
 
 def count_sockets(pid: int) -> int:
@@ -79,10 +84,42 @@ def measure_many_shards(directory: Path, shard_count: int = 512) -> Result:
             return result | summarize_load(load)
 
 
-def reshard(cluster: LocalCluster, shard_count: int) -> float:
+def measure_handover_cost(directory: Path, shard_count: int = 512) -> Result:
+    """Returns the CPU time that one handover adds to each data node's control thread."""
+    with LocalCluster(directory, shard_count, WORKER_COUNT) as cluster:
+        nodes = [node for node in cluster.get_status()["nodes"] if node["role"] == "data"]
+
+        def measure_period(shard_ids: Sequence[int | None]) -> list[float]:
+            start_seconds = [read_cpu_seconds(node["pid"], "control") for node in nodes]
+            with Connection(cluster.address) as connection:
+                for shard_id in shard_ids:
+                    if shard_id is not None:
+                        connection.execute("KEELKV", "FAILOVER-SHARD", shard_id)
+                    time.sleep(0.5)
+            return [
+                (read_cpu_seconds(node["pid"], "control") - start) * 1000 / len(shard_ids)
+                for node, start in zip(nodes, start_seconds)
+            ]
+
+        time.sleep(IDLE_MEASUREMENT_S)
+        idle_ms, busy_ms = measure_period([None] * 12), measure_period(range(12))
+        return {
+            "idle_ms_per_s": [round(2 * idle, 1) for idle in idle_ms],
+            "handover_ms": [round(busy - idle, 1) for idle, busy in zip(idle_ms, busy_ms)],
+        }
+
+
+def measure_empty_resharding(directory: Path, shard_count: int = 512) -> Result:
+    # A local cluster has ports for that many shards only if it starts with over 75.
+    with LocalCluster(directory, 80, WORKER_COUNT) as cluster:
+        reshard(cluster, 64)
+        return {"grow_s": reshard(cluster, shard_count, "--close-site-addresses")}
+
+
+def reshard(cluster: LocalCluster, shard_count: int, *options: str) -> float:
     """Returns the duration in seconds."""
     start_time = time.monotonic()
-    cluster.run_cluster("reshard", "--shards", shard_count)
+    cluster.run_cluster("reshard", "--shards", shard_count, *options)
     return round(time.monotonic() - start_time, 2)
 
 
@@ -118,6 +155,8 @@ def measure_leaderboard_move(directory: Path, member_count: int = 10_000_000) ->
 def main() -> None:
     experiments = {
         "shards": measure_many_shards,
+        "handover": measure_handover_cost,
+        "reshard-empty": measure_empty_resharding,
         "reshard-game": measure_game_resharding,
         "reshard-leaderboard": measure_leaderboard_move,
     }

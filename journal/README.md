@@ -113,6 +113,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [tls-reconnect-storms.md](tls-reconnect-storms.md): A bounded queue finishes the handshakes that it has begun, sessions resume, and operators can connect at `max_clients`.
 - [slow-gateways.md](slow-gateways.md): A slow data node gives up its site's clients, and a slow log disk its members.
 - [draining.md](draining.md): A drained node gets no primaries, gateways or replacements, and a returning site waits for all its machines.
+- [hot-shards.md](hot-shards.md): The controller spreads a saturated worker's hot slots in one decision, and each worker takes an import.
 - [shard-message-routing.md](shard-message-routing.md): `SPUBLISH` goes only to the nodes with a copy of its shard.
 
 ## Backup and migration

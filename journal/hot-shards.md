@@ -1,0 +1,41 @@
+# Relieving a hot shard
+
+## Problem
+
+Only an even `reshard` existed. A shard with 15% of the load saturated its worker, the other shards of that worker fell seconds behind, and nothing named the cause.
+
+## Options
+
+Only the chosen options were built. The others' costs are computed for 1.8 M accesses per second on 12 workers, of which one shard has 270,000. Its worker then has 397,000, and the others 127,000.
+
+| Question | Option | Result | Chosen |
+|---|---|---|---|
+| What moves first | The worker's other primaries | It is free, but leaves 270,000 on that worker, and the primaries stay uneven afterwards. | Only if no slot range is worth moving |
+| | Ranges of the hot shard's slots | Every worker ends below 1.1 times the mean, at the price of copying data. | Yes |
+| | The copy, to another worker | It relieves nothing that a handover does not, and a copy's port belongs to its worker. | No |
+| How many ranges in one decision | One, and then measure again | At least four rounds of 3 s | No |
+| | All, as a list of assignments in the map | One round. `move-slots` uses the same list. | Yes |
+| Sign of saturation | Busy time | Loops fill spare time with smaller batches: [89% at a tenth of the peak](where-the-time-goes.md). | No |
+| | Under 10% of idle time and iterations above 0.5 ms for 2 s, with 1.5 times the mean count of accesses | The count keeps a slow machine or even overload from moving data. | Yes |
+| Load of a slot | A counter for each slot | 64 KiB and one more cache miss for each copy | No |
+| | The sample of `HOTKEYS`, one access in 128, merged into 16 ranges | Nothing on the path of the other 127 | Yes |
+
+A range moves only if its target stays below its source. That rule, and not a timer, is what prevents oscillation: each move lowers the sum of the squared loads.
+In the planner's model, a hot shard is spread within 10 s and nothing changes in the following minute.
+
+The counts ignore what a command costs, and the work of gateways and replicas. A worker that slow commands saturate is therefore not relieved.
+`cluster top` could have asked each primary for its keys. The reports travel in the copies' status instead, because the controller needs the slots there anyway, and an operator may reach only a load balancer.
+
+## Parallel moves
+
+A node took one import at a time, because [two could saturate a worker](resharding.md). With three data nodes, that was one move in the whole cluster, and a new shard's first move waits 0.75 s for its announcement.
+Each worker now takes one import, or several of 4 MiB in all. A target sees the memory of other imports late, so a further import needs room for the largest size of each.
+
+## Open: the cost of a role change
+
+`bench/scaling.py handover` gives about 40 ms of each control thread for one handover at 512 shards, on a busy machine. 55% of it is `build_topology()`, half of that for the site views, and 10% the controller's step.
+It runs about four times for each handover. The profile is flat below that: map lookups by node name, and copies of strings. A tenth of the time needs routes that consecutive topologies share, which was not built.
+
+## Tests
+
+`tests/unit/control/slot_moves_test.cc` has the planner's cases, and `tests/fault/test_move_slots.py` the two commands. `bench/surge.py` runs the surge.
