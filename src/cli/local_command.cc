@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/cluster_version.h"
 #include "cli/local/local_cluster.h"
 #include "cli/local/local_status.h"
 #include "cli/subcommands.h"
@@ -27,19 +28,23 @@ struct LocalArguments {
 };
 
 std::string format_client_addresses(const Json& status, const std::string& direct_address) {
-  std::vector<std::string> site_addresses;
-  for (const Json& site : status.at("sites")) {
-    if (site.at("client_address").is_string()) site_addresses.push_back(site.at("client_address"));
+  const auto get_port = [](const std::string& address) {
+    return address.substr(address.rfind(':') + 1);
+  };
+  const Json& site = status.at("sites").at(0);
+  const auto standalone_endpoints = site.value("standalone_endpoints", std::vector<std::string>());
+  const auto cluster_endpoints = site.value("cluster_endpoints", std::vector<std::string>());
+  const Json& cluster = status.at("cluster");
+  if (standalone_endpoints.empty() || cluster_endpoints.empty() || cluster.is_null() ||
+      cluster.at("version") < get_version_number(ClusterVersion::k4)) {
+    return fmt::format("  Connect  redis-cli -c -p {}    (or any Redis Cluster client, at {})\n",
+                       get_port(direct_address), direct_address);
   }
-  const std::string& address = site_addresses.empty() ? direct_address : site_addresses.front();
-  std::string text =
-      fmt::format("  Connect  redis-cli -c -p {}    (or any Redis Cluster client, at {})\n",
-                  address.substr(address.rfind(':') + 1), address);
-  if (!site_addresses.empty()) {
-    text += fmt::format("  Sites    {} for the clients in a, b and c\n",
-                        fmt::join(site_addresses, ", "));
-  }
-  return text;
+  return fmt::format(
+      "  Connect  redis-cli -p {}    (or any Redis client, at {})\n"
+      "  Cluster  {} for Redis Cluster clients and long pipelines\n",
+      get_port(standalone_endpoints.front()), standalone_endpoints.front(),
+      cluster_endpoints.front());
 }
 
 void print_connection_help(const LocalCluster& cluster, const Json& status,

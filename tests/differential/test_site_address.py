@@ -1,4 +1,4 @@
-"""Random commands get Valkey's replies through a gateway, while its primary keeps changing."""
+"""Random commands get Valkey's replies through a gateway or an endpoint, during handovers."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,12 +10,15 @@ from harness import LocalCluster, ValkeyCluster
 from harness.client_sites import find_gateway
 
 
-@pytest.mark.parametrize("protocol", [2, 3])
+@pytest.mark.parametrize(
+    ("kind", "protocol"), [("site", 2), ("site", 3), ("cluster", 2), ("standalone", 3)]
+)
 def test_site_address_agrees_across_handovers(
-    cluster: LocalCluster, valkey: ValkeyCluster, protocol: int
+    cluster: LocalCluster, valkey: ValkeyCluster, kind: str, protocol: int
 ) -> None:
+    address = find_gateway(cluster, "b") if kind == "site" else cluster.get_endpoints(kind, "b")[0]
     with (
-        connect_to_server(find_gateway(cluster, "b"), protocol) as gateway,
+        connect_to_server(address, protocol) as gateway,
         connect_to_server(valkey.address, protocol) as reference,
         ThreadPoolExecutor() as executor,
     ):

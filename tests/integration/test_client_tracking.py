@@ -9,41 +9,14 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import SITES, Connection, ReplyError, compute_slot, wait_until
+from harness import ENDPOINT_KINDS, SITES, Connection, ReplyError, compute_slot, wait_until
 from harness.client_sites import find_gateway
 from harness.limits import MIB, check_peak_memory, record_write_failures
 from harness.paths import KEELKV_INSTRUMENTED, REPOSITORY_ROOT
 from harness.peers import CLIENT_PYTHON, HAS_CURRENT_PEERS
+from harness.tracking import ALL_KEYS, TrackingClient
 
-ALL_KEYS = None
 CACHING_CLIENTS = {"node-redis": ["node", REPOSITORY_ROOT / "tests/clients/caching_client.mjs"]}
-
-
-class TrackingClient(Connection):
-    """Separates the invalidations from the replies, and caches the values that it reads."""
-
-    def __init__(self, address, *options):
-        super().__init__(address)
-        self.invalidations = []
-        self.cache = {}
-        self.execute("HELLO", 3)
-        self.execute("CLIENT", "TRACKING", "ON", *options)
-
-    def read_reply(self):
-        while isinstance(reply := super().read_reply(), list) and reply[:1] == ["invalidate"]:
-            self.invalidations += reply[1] or [ALL_KEYS]
-            for key in reply[1] or list(self.cache):
-                self.cache.pop(key, None)
-        return reply
-
-    def read_key(self, command, key, *arguments):
-        reply = self.execute(command, key, *arguments)
-        self.cache[key] = reply
-
-    def take_invalidations_until(self, key):
-        wait_until(lambda: self.execute("PING") and key in self.invalidations, f"{key} is invalid")
-        invalidations, self.invalidations = self.invalidations, []
-        return set(invalidations) - {key}
 
 
 def find_gateway_address(cluster):
@@ -57,6 +30,8 @@ def address(request):
         return request.getfixturevalue("valkey").address
     cluster = request.getfixturevalue("cluster")
     cluster.wait_until_healthy()
+    if request.param in ENDPOINT_KINDS:
+        return cluster.get_endpoints(request.param)[0]
     if request.param == "gateway":
         return find_gateway_address(cluster)
     return cluster.wait_for_primary()["address"]

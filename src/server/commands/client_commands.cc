@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "server/commands/session_commands.h"
+#include "server/endpoint/client_ids.h"
 
 namespace keelkv::server {
 namespace {
@@ -137,7 +138,7 @@ void execute_info(ClientConnection& session, Arguments /*arguments*/, ReplyWrite
 }
 
 void execute_id(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  reply.write_integer(session.get_id());
+  reply.write_integer(get_client_id(session));
 }
 
 void execute_getname(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {

@@ -2,6 +2,7 @@
 #include "server/acl/client_authorization.h"
 #include "server/commands/info_commands.h"
 #include "server/commands/session_commands.h"
+#include "server/endpoint/client_ids.h"
 
 namespace keelkv::server {
 namespace {
@@ -43,7 +44,7 @@ void write_hello_reply(const Session& session, ReplyWriter& reply) {
   write_field(reply, "server", "redis");
   write_field(reply, "version", kRedisVersion);
   write_field(reply, "proto", std::to_underlying(reply.get_protocol()));
-  write_field(reply, "id", session.get_id());
+  write_field(reply, "id", get_client_id(session));
   write_field(reply, "mode",
               port.get_endpoint_kind() == EndpointKind::kStandalone ? "standalone" : "cluster");
   write_field(reply, "role", is_shown_as_replica(session) ? "replica" : "master");

@@ -1,6 +1,7 @@
 // This file implements the subcommands of CLIENT for client-side caching.
 #include "server/commands/session_commands.h"
 #include "server/connection/client_tracker.h"
+#include "server/endpoint/client_ids.h"
 
 namespace keelkv::server {
 namespace {
@@ -16,8 +17,9 @@ TrackingOptions parse_options(Session& session, Arguments arguments) {
       if (options.redirect_id != 0)
         throw_error("ERR A client can only redirect to a single other client");
       options.redirect_id = reader.read_integer();
-      if (session.get_port().find_connection(options.redirect_id) == nullptr &&
-          !session.get_port_executor().find_endpoint_poster(options.redirect_id))
+      PortExecutor& port = session.get_port_executor();
+      const std::uint64_t id = get_session_id(port, options.redirect_id);
+      if (port.find_connection(id) == nullptr && !port.find_endpoint_poster(id))
         throw_error("ERR The client ID you want redirect to does not exist");
     } else if (reader.accept_keyword("prefix", 1)) {
       options.prefixes.emplace(reader.read_next());

@@ -5,6 +5,8 @@
 #include "base/injection.h"
 #include "commands/command_error.h"
 #include "server/connection/client_connection.h"
+#include "server/endpoint/client_ids.h"
+#include "server/endpoint/endpoint_channel.h"
 
 namespace keelkv::server {
 
@@ -97,14 +99,27 @@ ClientTracker::ClientTracker(ClientConnection& client, TrackingOptions options)
     : client_(client),
       registry_(client.get_port_executor().get_tracking()),
       options_(std::move(options)),
-      id_(registry_.add_tracker(*this)) {}
+      id_(registry_.add_tracker(*this)),
+      writer_id_(client.find_endpoint_channel() ? client.find_endpoint_channel()->get_writer_id()
+                                                : 0) {
+  update_remote_writer();
+}
 
-ClientTracker::~ClientTracker() { registry_.remove_tracker(id_); }
+ClientTracker::~ClientTracker() {
+  registry_.remove_remote_writer(writer_id_);
+  registry_.remove_tracker(id_);
+}
+
+void ClientTracker::update_remote_writer() const {
+  writer_id_ != 0 && options_.ignores_own_writes ? registry_.add_remote_writer(writer_id_, id_)
+                                                 : registry_.remove_remote_writer(writer_id_);
+}
 
 void ClientTracker::set_options(TrackingOptions options) {
   options_ = std::move(options);
   is_redirect_broken_ = false;
   posted_keys_.reset();
+  update_remote_writer();
 }
 
 bool ClientTracker::may_run(const CommandSpec& spec, Arguments arguments) const {
@@ -257,9 +272,10 @@ void ClientTracker::send_invalidation(std::optional<std::span<const std::string_
 
 std::string ClientTracker::route_invalidation(
     std::optional<std::span<const std::string_view>> keys) {
+  const PortExecutor& port = client_.get_port_executor();
   ClientConnection* const receiver =
       options_.redirect_id == 0 ? &client_
-                                : client_.get_port_executor().find_connection(options_.redirect_id);
+                                : port.find_connection(get_session_id(port, options_.redirect_id));
   if (receiver == &client_) return encode_invalidation(client_, keys);
   if (receiver != nullptr) {
     push_invalidation(*receiver, keys);
@@ -278,7 +294,8 @@ std::string ClientTracker::route_invalidation(
 }
 
 bool ClientTracker::post_invalidation(InvalidatedKeys keys) {
-  const auto post = client_.get_port_executor().find_endpoint_poster(options_.redirect_id);
+  PortExecutor& port = client_.get_port_executor();
+  const auto post = port.find_endpoint_poster(get_session_id(port, options_.redirect_id));
   if (!post) return false;
   if (!posted_keys_) posted_keys_ = std::make_shared<PostedKeys>();
   if (!posted_keys_->add_keys(keys)) return true;

@@ -85,6 +85,7 @@ class ClientTracker {
   std::string route_invalidation(std::optional<std::span<const std::string_view>> keys);
   // Returns false if no other worker has the client of the REDIRECT.
   bool post_invalidation(std::optional<std::span<const std::string_view>> keys);
+  void update_remote_writer() const;
   bool may_run(const commands::CommandSpec& spec, commands::Arguments arguments) const;
   void send_behind_replies(std::string_view message);
 
@@ -92,6 +93,7 @@ class ClientTracker {
   TrackingRegistry& registry_;
   TrackingOptions options_;
   const std::uint64_t id_;
+  const std::uint64_t writer_id_;  // It is 0 except on an endpoint; see make_writer_id().
   bool is_default_inverted_ = false;
   bool is_request_cached_ = false;
   bool is_redirect_broken_ = false;

@@ -13,6 +13,7 @@
 #include "server/connection/remote_channel.h"
 #include "server/endpoint/endpoint_streams.h"
 #include "server/endpoint/unstored_replies.h"
+#include "server/executor/tracking_registry.h"
 
 namespace keelkv::server {
 
@@ -50,6 +51,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
 
   // Returns whether a request may have keys of several slots.
   bool has_single_shard() const { return streams_.has_single_shard(); }
+  // Returns the ID that the changes of this connection's writes have in a feed.
+  std::uint64_t get_writer_id() const { return make_writer_id(get_origin().id, client_id_); }
   // The connection itself has refused its current request.
   void record_refusal();
 

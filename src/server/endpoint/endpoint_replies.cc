@@ -102,6 +102,8 @@ bool EndpointChannel::handle_unusual_reply(ShardStream& stream, std::size_t inde
 
 void EndpointChannel::store_failure(std::size_t index, Failure failure) {
   Details& details = get_details(index);
+  // The primary returns the failure of unblock() without its slot.
+  if (unblock_failure_ && failure.error == unblock_failure_->error) failure = *unblock_failure_;
   failure.adapt_to_endpoint();
   large_reply_bytes_ -= details.reply.size() + std::exchange(details.announced_bytes, 0);
   details.reply = failure.encode_reply();

@@ -165,6 +165,11 @@ bool EndpointSession::execute_request(ClientRequest& request, MonotonicTime& now
     return true;
   }
   if (context_ != relayed.context) apply_context(*relayed.context);
+  if (TrackingRegistry& tracking = get_port_executor().get_tracking(); tracking.has_trackers())
+      [[unlikely]] {
+    tracking.set_writer(make_writer_id(relayed.context->fields.origin_id, relayed.client_id),
+                        get_id());
+  }
   const std::size_t reply_begin = begin_attempt(request.spec, now);
   const Dispatch dispatch = dispatch_request(request);
   now = get_port_executor().read_clock();

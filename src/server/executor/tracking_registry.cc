@@ -105,7 +105,8 @@ void TrackingRegistry::add_committed_change(std::string_view key, std::uint64_t 
     const auto item = items_.lower_bound(ItemView(key, 0));
     if (item == items_.end() || item->first != key) return;
   }
-  add_change(key, writer_id);
+  const auto writer = tracker_ids_by_writer_.find(writer_id);
+  add_change(key, writer == tracker_ids_by_writer_.end() ? 0 : writer->second);
 }
 
 void TrackingRegistry::handle_discontinuity() {

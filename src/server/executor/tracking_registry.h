@@ -20,6 +20,11 @@ namespace keelkv::server {
 class ClientTracker;
 class PortExecutor;
 
+// Names an endpoint's client in the changes of a feed. The result is no tracker's ID.
+constexpr std::uint64_t make_writer_id(std::uint64_t origin_id, std::uint64_t client_id) {
+  return (origin_id + client_id) | (std::uint64_t{1} << 63);  // The IDs of origins are random.
+}
+
 class TrackingRegistry {
  public:
   // `budget` may be null.
@@ -49,6 +54,11 @@ class TrackingRegistry {
     writer_id_ = tracker_id;
     writing_executor_id_ = executor_id;
   }
+  // On an endpoint, the tracker gets no invalidation for the changes with `writer_id`.
+  void add_remote_writer(std::uint64_t writer_id, std::uint64_t tracker_id) {
+    tracker_ids_by_writer_[writer_id] = tracker_id;
+  }
+  void remove_remote_writer(std::uint64_t writer_id) { tracker_ids_by_writer_.erase(writer_id); }
   void clear_writer() { writer_id_ = 0; }
 
   // --- For the port. All but the last two only queue work for send_invalidations(). ---
@@ -104,6 +114,7 @@ class TrackingRegistry {
   MemoryReservation table_memory_{budget_, MemoryUse::kRead};
   std::map<std::uint64_t, ClientTracker*> trackers_;
   std::map<std::uint64_t, ClientTracker*> broadcast_trackers_;
+  std::map<std::uint64_t, std::uint64_t> tracker_ids_by_writer_;
   bool has_feeds_ = false;
   std::uint64_t last_tracker_id_ = 0;
   std::uint64_t writer_id_ = 0;
