@@ -8,6 +8,7 @@
 #include "io/prometheus.h"
 #include "io/tls.h"
 #include "server/client_port.h"
+#include "server/endpoint/endpoint_streams.h"
 
 namespace keelkv::server {
 namespace {
@@ -90,7 +91,22 @@ struct Counter {
   std::uint64_t Statistics::* member;
 };
 using PortCounter = Counter<PortStatistics>;
+using EndpointCounter = Counter<EndpointStatistics>;
 using GatewayCounter = Counter<GatewayStatistics>;
+
+constexpr std::array kEndpointCounters{
+    EndpointCounter{"keelkv_endpoint_requests_total",
+                    "Requests that endpoints have sent to shards.",
+                    &EndpointStatistics::request_count},
+    EndpointCounter{"keelkv_endpoint_streams_total", "Streams that endpoints have used.",
+                    &EndpointStatistics::stream_count},
+    EndpointCounter{"keelkv_endpoint_resent_requests_total",
+                    "Requests that endpoints have sent again after an interruption.",
+                    &EndpointStatistics::resent_request_count},
+    EndpointCounter{"keelkv_endpoint_failed_requests_total",
+                    "Requests to which no shard has replied in time.",
+                    &EndpointStatistics::failed_request_count},
+};
 
 constexpr std::array kGatewayCounters{
     GatewayCounter{"keelkv_gateway_requests_total", "Requests forwarded for clients of site ports.",
@@ -173,6 +189,11 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
   metrics.add_gauge("keelkv_worker_lent_connections", "Sockets that other workers serve for it.",
                     worker.get_exchange().get_lent_count(),
                     {{"worker", fmt::to_string(worker.get_index())}});
+  for (const EndpointCounter& counter : kEndpointCounters) {
+    metrics.add_counter(counter.name, counter.help,
+                        worker.get_endpoint_streams().get_statistics().*counter.member,
+                        {{"worker", fmt::to_string(worker.get_index())}});
+  }
   for (const auto& [index, port] : worker.get_ports()) {
     if (port->find_copy() != nullptr) add_copy_metrics(*port, metrics);
     if (port->is_endpoint()) add_endpoint_metrics(*port, metrics);

@@ -110,7 +110,7 @@ ClientPort* Worker::find_port(ShardId shard_id) const {
 void Worker::tick() {
   const MonotonicTime now = MonotonicClock::now();
   for (const auto& [port_index, port] : ports_) port->tick(now);
-  get_endpoint_streams().set_overloaded(get_scheduler().is_overloaded());
+  get_endpoint_streams().handle_worker_tick(get_scheduler().is_overloaded());
   get_scheduler().age_queued_requests();
   if (node_.configuration.server.spread_connections) balance_connections(now);
   if (now < next_report_time_) return;

@@ -18,7 +18,10 @@ ContextIndex ContextTable::acquire_context(const RequestContext& context,
   const auto [position, is_new] = indexes_.try_emplace(make_key(context), entries_.size());
   ContextIndex& index = position->second;
   if (is_new) {
-    if (unused_indexes_.size() < kMaxUnusedCount) {
+    if (!free_indexes_.empty()) {
+      index = free_indexes_.back();
+      free_indexes_.pop_back();
+    } else if (unused_indexes_.size() < kMaxUnusedCount) {
       entries_.emplace_back();
     } else {
       index = *unused_indexes_.begin();
@@ -34,6 +37,18 @@ ContextIndex ContextTable::acquire_context(const RequestContext& context,
 
 void ContextTable::release_context(ContextIndex index) {
   if (--entries_[index].user_count == 0) unused_indexes_.insert(index);
+}
+
+std::vector<ContextIndex> ContextTable::remove_ended_origins() {
+  std::vector<ContextIndex> indexes;
+  std::erase_if(unused_indexes_, [&](ContextIndex index) {
+    if (!entries_[index].origin.expired()) return false;
+    indexes_.erase(make_key(std::exchange(entries_[index], {}).context));
+    indexes.push_back(index);
+    free_indexes_.push_back(index);
+    return true;
+  });
+  return indexes;
 }
 
 }  // namespace keelkv::server

@@ -25,6 +25,8 @@ class ContextTable {
   ContextIndex acquire_context(const RequestContext& context,
                                const std::shared_ptr<Origin>& origin);
   void release_context(ContextIndex index);
+  // Returns the indexes of the contexts without users whose origin has been destroyed.
+  std::vector<ContextIndex> remove_ended_origins();
   const Entry& get_entry(ContextIndex index) const { return entries_[index]; }
 
  private:
@@ -37,6 +39,7 @@ class ContextTable {
   // An entry without users keeps its definition until its index is needed.
   std::map<Key, ContextIndex> indexes_;
   std::set<ContextIndex> unused_indexes_;
+  std::vector<ContextIndex> free_indexes_;  // These have no definition.
   std::uint64_t last_version_ = 0;
 };
 

@@ -72,6 +72,7 @@ void EndpointChannel::set_origin(std::shared_ptr<Origin> origin, shard::ClientId
                                  RequestSource& source) {
   routing_ = std::make_unique<Routing>(std::move(origin), source);
   client_id_ = client_id;
+  if (routing_->origin->generation > 1) replica_waiter_.record_unknown_writes();
 }
 
 bool EndpointChannel::is_current_request_resent() const {
@@ -148,6 +149,11 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
   const CommandSpec& spec = *client_request.spec;
   if (spec.has_flag(kExecutesQueue)) [[unlikely]] {
     return submit_block();
+  }
+  if (!client_request.slot && ReplicaWaiter::is_wait_command(spec)) [[unlikely]] {
+    if (!requests_.empty()) return client_.postpone_request();
+    replica_waiter_.start_wait(client_, streams_, client_request);
+    return Dispatch::kForwarded;
   }
   const Slot slot = client_request.slot.value_or(0);
   const bool is_watch = spec.handler != nullptr && is_transaction_command(spec);
@@ -257,6 +263,7 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
   request.arrival_time = streams_.get_time();
   request.slot = slot;
   request.may_write = may_write;
+  if (may_write) replica_waiter_.record_write(slot);
   if (routing_) {
     const RequestSource::Identity identity = routing_->source.get_request_identity();
     request.stamp = identity.stamp;

@@ -12,6 +12,7 @@
 #include "base/fifo_buffer.h"
 #include "server/connection/remote_channel.h"
 #include "server/endpoint/endpoint_streams.h"
+#include "server/endpoint/replica_waiter.h"
 #include "server/endpoint/unstored_replies.h"
 #include "server/executor/tracking_registry.h"
 
@@ -97,7 +98,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
                        std::string_view resolved_request);
   void handle_script_reads(const ShardStream& stream, RequestTag tag, const ScriptReads& reads);
   void handle_stamp_floor(shard::Stamp floor);
-  void handle_stream_end(const ShardStream& stream);
+  // See NodeLoss for `loss`.
+  void handle_stream_end(const ShardStream& stream, NodeLoss loss);
   // Applies the timeout, and sends the replies that have waited for later ones.
   void handle_tick();
   // Adds the unanswered requests to `pending_stamps` if the oldest has arrived before `time`, and
@@ -125,6 +127,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     Slot slot = 0;
     std::uint16_t flags = 0;  // These are RequestFlags.
     State state = State::kUnsent;
+    bool has_lost_node : 1 = false;  // A node has stopped while it had the request.
     bool may_write : 1 = false;
     bool is_exclusive : 1 = false;  // No request of the client precedes or follows it unanswered.
     bool is_internal : 1 = false;
@@ -268,6 +271,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   Blocking blocking_;
   std::unique_ptr<Routing> routing_;
 
+  ReplicaWaiter replica_waiter_;
   std::string held_replies_;
   std::size_t held_reply_bytes_ = 0;   // This much of `held_replies_` is still needed.
   std::size_t large_reply_bytes_ = 0;  // The replies in `details_` have or will have this size.

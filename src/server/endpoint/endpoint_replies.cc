@@ -37,7 +37,9 @@ bool EndpointChannel::handle_reply(ShardStream& stream, const StreamReply& reply
   request.stream = nullptr;
   request.state = State::kAnswered;
   if (routing_ && !reply.has_record && !request.is_internal) {
-    routing_->unstored_replies.add_reply(describe_reply(request, request.attempt),
+    // No receipt may carry the reply of a probe, which is not that of its pop.
+    const std::uint64_t attempt = blocking_.is_probe ? 0 : request.attempt;
+    routing_->unstored_replies.add_reply(describe_reply(request, attempt),
                                          streams_.get_ended_stream_count());
   }
   if (*index == 0) progress_time_ = streams_.get_time();
@@ -148,6 +150,7 @@ void EndpointChannel::handle_progress(const ShardStream& stream, RequestTag tag,
   if (!blocking_.exists || partial_sequence_ != kNoSequence) return;
   if (!resolved_request.empty()) replace_blocking_request(resolved_request);
   if (routing_) routing_->source.handle_blocking(resolved_request);
+  requests_[0].has_lost_node = false;
   blocking_.is_blocked = blocking_.is_blocked_on_stream = true;
   blocking_.is_abandoned |= progress == Progress::kAbandoned;
   if (blocking_.is_unblocked && !blocking_.is_abandoned) {
@@ -172,7 +175,7 @@ void EndpointChannel::handle_stamp_floor(shard::Stamp floor) {
   routing_ ? routing_->source.handle_stamp_floor(floor) : streams_.get_stamps().advance_to(floor);
 }
 
-void EndpointChannel::handle_stream_end(const ShardStream& stream) {
+void EndpointChannel::handle_stream_end(const ShardStream& stream, NodeLoss loss) {
   bool has_interrupted_request = false;
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     Request& request = requests_[index];
@@ -183,10 +186,14 @@ void EndpointChannel::handle_stream_end(const ShardStream& stream) {
     request.awaits_acknowledgement = request.has_script_keys = false;
     unsent_sequence_ = std::min(unsent_sequence_, first_sequence_ + index);
     if (partial_sequence_ == first_sequence_ + index) partial_sequence_ = kNoSequence;
-    if (!request.has_details) continue;
-    Details& details = get_details(index);
-    large_reply_bytes_ -= details.reply.size() + details.announced_bytes;
-    details = {.callback = std::move(details.callback)};
+    if (request.has_details) {
+      Details& details = get_details(index);
+      large_reply_bytes_ -= details.reply.size() + details.announced_bytes;
+      details = {.callback = std::move(details.callback)};
+    }
+    // A request that has been on two stopped nodes may be the cause, and must not reach the third.
+    if (request.has_lost_node && loss == NodeLoss::kOtherNode) fail_request(index);
+    request.has_lost_node |= loss != NodeLoss::kNone;
   }
   if (!has_interrupted_request) return;
   if (std::exchange(blocking_.is_blocked_on_stream, false)) progress_time_ = streams_.get_time();
@@ -295,8 +302,10 @@ void EndpointChannel::handle_tick() {
     const Request& request = requests_[0];
     ShardStream& stream = streams_.get_stream(request.slot);
     // The window of a stream can be full of requests that wait for a slow one.
-    if (awaited_stream_ == &stream)
-      progress_time_ = std::max(progress_time_, stream.get_running_time());
+    const Duration running_time = request.state == State::kSent ? stream.get_shared_running_time()
+                                                                : stream.get_running_time();
+    if (request.stream == &stream || awaited_stream_ == &stream)
+      progress_time_ = std::max(progress_time_, running_time);
     if (request.state == State::kAnswered || now - std::max(request.arrival_time, progress_time_) <
                                                  streams_.get_options().request_timeout) {
       return;

@@ -83,6 +83,7 @@ bool EndpointStream::handle_other_item(const Item& item) {
     case ItemType::kRelayProbe:
       return true;
     case ItemType::kCloseStream:
+      lost_primary_ = item.payload;
       end_stream(std::nullopt);
       return true;
     case ItemType::kStampFloor:
@@ -162,6 +163,7 @@ void EndpointStream::end_stream(const std::optional<Redirection>& redirection) {
 
 void EndpointStream::handle_link_close() {
   link_ = nullptr;
+  has_lost_link_ = true;
   end_stream(std::nullopt);
 }
 

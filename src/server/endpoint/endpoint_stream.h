@@ -74,6 +74,11 @@ class EndpointStream final : private Link::Receiver {
   void send_probe() { send_item({.type = ItemType::kRelayProbe}); }
   std::uint64_t get_received_count() const { return received_count_; }
 
+  // These two tell why the stream has ended. The second is empty unless the relay has lost the
+  // primary on that node.
+  bool has_lost_link() const { return has_lost_link_; }
+  const std::string& get_lost_primary() const { return lost_primary_; }
+
   // --- These require is_open() ---
 
   // Defines `index` for the later requests. It may replace an earlier definition.
@@ -139,6 +144,8 @@ class EndpointStream final : private Link::Receiver {
   const StreamNumber number_;
   bool is_open_ = false;
   bool needs_credit_ = false;
+  bool has_lost_link_ = false;
+  std::string lost_primary_;
   std::uint64_t sent_cost_ = 0;
   std::uint64_t credited_cost_ = 0;
   std::uint64_t received_count_ = 0;

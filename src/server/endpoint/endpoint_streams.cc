@@ -58,7 +58,10 @@ void EndpointStreams::wake_waiter(ChannelIndex index) const {
   if (EndpointChannel* channel = channels_[index].channel) channel->handle_stream_space();
 }
 
-void EndpointStreams::set_overloaded(bool is_overloaded) {
+void EndpointStreams::handle_worker_tick(bool is_overloaded) {
+  for (const ContextIndex index : contexts_.remove_ended_origins()) {
+    for (const std::unique_ptr<ShardStream>& stream : streams_) stream->release_context(index);
+  }
   max_request_count_ = is_overloaded ? kMaxOverloadedRequestCount : kMaxForwardedRequestCount;
   // The LoadShedder sees a waiting request only when it is woken.
   for (ActiveChannelHook& hook : active_channels_) {
@@ -125,10 +128,11 @@ void EndpointStreams::suspect_node(const std::string& node_name) const {
   for (const std::unique_ptr<ShardStream>& stream : streams_) stream->suspect_node(node_name);
 }
 
-void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests) {
+void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests, NodeLoss loss) {
   ++ended_stream_count_;
   if (!has_requests) return;
-  for (ActiveChannelHook& hook : active_channels_) get_channel(hook).handle_stream_end(stream);
+  for (ActiveChannelHook& hook : active_channels_)
+    get_channel(hook).handle_stream_end(stream, loss);
 }
 
 // --- Slots ---

@@ -64,9 +64,9 @@ class EndpointStreams {
   // Opens and replaces streams, applies the timeouts and sends the acknowledgements. No stream is
   // opened before the first request.
   void update_streams();
-  // On an overloaded worker, long pipelines wait in their input, where they can be refused. Call
-  // this at each tick of the worker.
-  void set_overloaded(bool is_overloaded);
+  // Call this at each tick of the worker. While that is overloaded, long pipelines wait in their
+  // input, where they can be refused.
+  void handle_worker_tick(bool is_overloaded);
   EndpointStatistics& get_statistics() { return statistics_; }
 
   // --- For the channels ---
@@ -104,7 +104,7 @@ class EndpointStreams {
   std::uint64_t allocate_attempt() { return ++statistics_.stream_count; }
   void schedule_update();
   void suspect_node(const std::string& node_name) const;
-  void handle_stream_end(ShardStream& stream, bool has_requests);
+  void handle_stream_end(ShardStream& stream, bool has_requests, NodeLoss loss);
   void handle_redirection(const ShardStream& source, const Redirection& redirection);
 
  private:

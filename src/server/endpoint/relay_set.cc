@@ -91,6 +91,12 @@ void RelaySet::handle_stream_start() {
   }
 }
 
+void RelaySet::handle_primary_loss(std::string_view node_name) {
+  for (const auto& [index, relay] : relays_) {
+    if (relay->is_open()) relay->send_item({.type = ItemType::kCloseStream, .payload = node_name});
+  }
+}
+
 void RelaySet::handle_stream_end() {
   held_items_.clear();
   held_bytes_.clear();

@@ -27,6 +27,8 @@ class RelaySet {
 
   // These follow the gateway's stream. Relays that wait for a stream outlast the end of one.
   void handle_stream_start();
+  // Precedes handle_stream_end() if the primary on `node_name` has not closed the stream.
+  void handle_primary_loss(std::string_view node_name);
   void handle_stream_end();
   void close_relays();
 

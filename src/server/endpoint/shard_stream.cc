@@ -63,7 +63,8 @@ class ShardStream::Relay final : public EndpointStream::Listener {
                                                : kUrgentRetryInterval);
       return stream.reset();
     }
-    owner_.deactivate_relay();
+    owner_.deactivate_relay(
+        owner_.record_loss(stream->has_lost_link() ? node_name : stream->get_lost_primary()));
     if (redirection) streams_.handle_redirection(owner_, *redirection);
   }
 
@@ -82,7 +83,10 @@ class ShardStream::Relay final : public EndpointStream::Listener {
 
   void handle_progress(RequestTag tag, Progress progress,
                        std::string_view resolved_request) override {
-    if (progress == Progress::kRunning) owner_.running_time_ = streams_.get_time();
+    if (progress == Progress::kRunning) {
+      owner_.running_time_ = streams_.get_time();
+      if (tag == 0) owner_.shared_running_time_ = owner_.running_time_;
+    }
     if (EndpointChannel* channel = streams_.find_channel(tag))
       channel->handle_progress(owner_, tag, progress, resolved_request);
   }
@@ -127,6 +131,13 @@ void ShardStream::define_context(ContextIndex index) {
   stream_->send_context(index, context);
   if (index >= contexts_.size()) contexts_.resize(index + 1);
   contexts_[index] = {.version = entry.version};
+  std::erase(unacknowledged_contexts_, index);
+}
+
+void ShardStream::release_context(ContextIndex index) {
+  if (index >= contexts_.size() || contexts_[index].version == 0) return;
+  stream_->release_context(index);
+  contexts_[index] = {};
   std::erase(unacknowledged_contexts_, index);
 }
 
@@ -279,7 +290,14 @@ void ShardStream::activate_relay(Relay& relay) {
   wake_waiters();
 }
 
-void ShardStream::deactivate_relay() {
+NodeLoss ShardStream::record_loss(std::string node_name) {
+  if (node_name.empty()) return NodeLoss::kNone;
+  if (node_name == last_lost_node_) return NodeLoss::kSameNode;
+  last_lost_node_ = std::move(node_name);
+  return NodeLoss::kOtherNode;
+}
+
+void ShardStream::deactivate_relay(NodeLoss loss) {
   std::exchange(active_relay_, nullptr)->stream.reset();
   stream_ = nullptr;
   attempt_ = 0;
@@ -287,7 +305,7 @@ void ShardStream::deactivate_relay() {
   unacknowledged_contexts_.clear();
   interruption_time_ = streams_.get_time();
   search_start_time_.reset();
-  streams_.handle_stream_end(*this, /*has_requests=*/std::exchange(request_count_, 0) > 0);
+  streams_.handle_stream_end(*this, /*has_requests=*/std::exchange(request_count_, 0) > 0, loss);
 }
 
 std::optional<Duration> ShardStream::get_update_delay() const {

@@ -18,6 +18,14 @@ class EndpointStreams;
 // Identifies an EndpointChannel among those of its worker.
 using ChannelIndex = std::uint32_t;
 
+// Says whether a stream has ended because a relay or a primary has stopped. One failure stops only
+// one copy of a shard, however many streams it interrupts.
+enum class NodeLoss : std::uint8_t {
+  kNone,
+  kSameNode,  // The shard's previous loss was of the same node.
+  kOtherNode,
+};
+
 // Keeps one EndpointStream to its shard active. It replaces that stream when it ends, when its
 // relay is silent, and when a better relay has opened another. Each active stream has a new
 // attempt. All times are those of EndpointStreams::get_time().
@@ -36,8 +44,9 @@ class ShardStream {
   std::uint64_t get_attempt() const { return attempt_; }
   // Returns whether no stream has been active for as long as a request may wait.
   bool is_unavailable() const;
-  // Returns when the primary last reported a slow request.
+  // These two return when the primary last reported a slow request, and one for which all wait.
   Duration get_running_time() const { return running_time_; }
+  Duration get_shared_running_time() const { return shared_running_time_; }
   // Wakes the channel once a stream is active or has space.
   void add_waiter(ChannelIndex index) { waiters_.push_back(index); }
   // Precedes any use of a context. Precondition of both: a stream is active.
@@ -71,6 +80,8 @@ class ShardStream {
   void restart_stream();
   // Another shard's relay on `node_name` is silent.
   void suspect_node(const std::string& node_name);
+  // The origin of the context has ended, so the shard may forget it.
+  void release_context(ContextIndex index);
   void wake_waiters();
   // Detects silence, and opens and activates streams.
   void update_relays();
@@ -99,7 +110,8 @@ class ShardStream {
   bool is_suspect(const Relay& relay) const;
   bool may_leave_relay(const Relay& better_relay) const;
   void activate_relay(Relay& relay);
-  void deactivate_relay();
+  void deactivate_relay(NodeLoss loss = NodeLoss::kNone);
+  NodeLoss record_loss(std::string node_name);
 
   EndpointStream* stream_ = nullptr;
   std::uint64_t attempt_ = 0;
@@ -119,6 +131,8 @@ class ShardStream {
       silence_start_time_{};  // This is when `received_count_` last changed, or no reply was due.
   Duration probe_time_{};
   Duration running_time_ = -1h;
+  Duration shared_running_time_ = -1h;
+  std::string last_lost_node_;
   Duration watch_time_ = -1h;
 };
 

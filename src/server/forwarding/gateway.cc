@@ -180,6 +180,7 @@ void Gateway::end_stream() {
 void Gateway::end_lost_stream() {
   if (is_active()) {
     visit_clients([this](GatewayClient& client) { client.handle_primary_loss(primary_node_); });
+    relays_.handle_primary_loss(primary_node_);
   }
   end_stream();
 }
