@@ -75,6 +75,10 @@ void EndpointExecutor::assign_session(RelayedClient& client) {
   client.session->set_client(&client);
   own_sessions_.push_back(*client.session);
   ++own_session_count_;
+  start_progress_reports();
+}
+
+void EndpointExecutor::start_progress_reports() {
   if (!is_linked()) get_port().find_shard()->get_commit_tracker().wait_for_state_change(*this);
 }
 
@@ -113,12 +117,19 @@ void EndpointExecutor::wake() {
 }
 
 void EndpointExecutor::report_progress() {
-  if (own_sessions_.empty() || !primary_stream_.is_serving()) return;
-  get_port().find_shard()->get_commit_tracker().wait_for_state_change(*this);
+  const bool is_shared_session_waiting = shared_session_.get_request_state() != RequestState::kIdle;
+  if ((own_sessions_.empty() && !is_shared_session_waiting) || !primary_stream_.is_serving())
+    return;
+  start_progress_reports();
   const MonotonicTime now = get_port().read_clock();
   if (now < next_progress_time_) return;
   next_progress_time_ = now + kProgressInterval - (shard::Shard::kTickInterval / 2);
   for (EndpointSession& session : own_sessions_) session.report_running_request();
+  if (!is_shared_session_waiting) return;
+  for (const auto& [index, stream] : streams_) {
+    stream->send_item(
+        {ItemType::kProgress, 0, kWholeStreamTag, std::to_underlying(Progress::kRunning)});
+  }
 }
 
 }  // namespace keelkv::server

@@ -43,6 +43,8 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
   void assign_session(RelayedClient& client);
   // Takes the session of `client`, which must not use either afterwards.
   void release_session(RelayedClient& client, bool is_reusable);
+  // They continue while a client has its own session, or the shared one waits.
+  void start_progress_reports();
   void forget_session() { --own_session_count_; }
   // The request could log no receipt any more.
   void cancel_offloaded_request(const RelayedPath& path);
@@ -63,7 +65,7 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
                              boost::intrusive::member_hook<EndpointSession, Session::ListHook,
                                                            &EndpointSession::assignment_hook>>;
 
-  // shard::CommitTracker::Waiter. While a client has a session, this runs at each tick.
+  // shard::CommitTracker::Waiter. The shard calls this at each tick.
   void wake() override;
 
   void remove_ended_parts();

@@ -177,7 +177,10 @@ bool EndpointSession::execute_request(ClientRequest& request, MonotonicTime& now
       [[likely]] {
     return true;
   }
-  if (client_ != nullptr || must_wait_in_shared_session()) return false;
+  if (client_ != nullptr || must_wait_in_shared_session()) {
+    executor_.start_progress_reports();
+    return false;
+  }
   undo_wait();
   relayed.get_path().is_active() ? divert_request(request) : skip_request();
   return true;

@@ -19,6 +19,8 @@ using RequestTag = std::uint64_t;
 // Identifies a RequestContext on its stream. The indexes must be dense.
 using ContextIndex = std::uint32_t;
 
+// No request has this. With Progress::kRunning, it stands for all requests of the stream.
+inline constexpr RequestTag kWholeStreamTag = 0;
 inline constexpr ContextIndex kMaxContextIndex = 1U << 20;
 
 // The requests of a stream that await their turn on the primary cost at most about this much.

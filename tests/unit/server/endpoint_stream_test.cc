@@ -34,6 +34,7 @@ class TestEndpoint final : private EndpointStream::Listener {
   std::vector<std::string> messages;
   std::vector<Outcome> failures;
   std::vector<std::pair<Progress, std::string>> progress;
+  std::vector<RequestTag> progress_tags;
   std::vector<std::string> script_keys;
   std::optional<Redirection> redirection;
   bool has_ended = false;
@@ -61,8 +62,9 @@ class TestEndpoint final : private EndpointStream::Listener {
                          std::uint64_t /*following_bytes*/) override {
     parts_[tag] += part;
   }
-  void handle_progress(RequestTag /*tag*/, Progress new_progress,
+  void handle_progress(RequestTag tag, Progress new_progress,
                        std::string_view resolved_request) override {
+    progress_tags.push_back(tag);
     progress.emplace_back(new_progress, resolved_request);
   }
   void handle_script_reads(RequestTag /*tag*/, const ScriptReads& reads, Lsn /*lsn*/) override {
@@ -176,7 +178,7 @@ class EndpointStreamTest : public testing::TestWithParam<bool> {
                           .user_id = node_.port.users.find_user(kDefaultUserName)->get_id(),
                           .address = "endpoint"};
   shard::Stamp last_stamp_ = node_.copy.now.time_since_epoch() / 1us;
-  std::vector<TestRequest> requests_;
+  std::vector<TestRequest> requests_{1};  // No request has kWholeStreamTag.
   std::optional<TestEndpoint> endpoint_;
 };
 
@@ -291,6 +293,20 @@ TEST_P(EndpointStreamTest, WaitingWriteIsReportedAndDelaysNoRead) {
   EXPECT_THAT(endpoint_->progress, Contains(std::pair(Progress::kRunning, "")));
   node_.copy.session->has_full_backlog = false;
   EXPECT_THAT(run_until_idle(), ElementsAre("1 :1"));
+}
+
+TEST_P(EndpointStreamTest, RequestsBehindASlowOneWaitTogetherAndAreReported) {
+  send(1, kSlowScript);
+  carry_frames();
+  const std::size_t session_count = node_.port.get_sessions().size();
+  send(2, {"INCR", "k"});
+  send(3, {"INCR", "k"});
+  carry_frames();
+  node_.copy.advance_time(kProgressInterval);
+  EXPECT_THAT(take_replies(), IsEmpty());
+  EXPECT_EQ(node_.port.get_sessions().size(), session_count);
+  EXPECT_THAT(endpoint_->progress_tags, Contains(kWholeStreamTag));
+  EXPECT_THAT(run_until_idle(), UnorderedElementsAre("1 :1", "2 :2", "3 :3"));
 }
 
 TEST_P(EndpointStreamTest, LargeValueTravelsInPartsThatOthersPass) {
