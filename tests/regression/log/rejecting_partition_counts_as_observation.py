@@ -12,6 +12,7 @@ import contextlib
 import socket
 import threading
 import time
+import weakref
 from pathlib import Path
 
 from regression.support.cluster_helpers import Clocks
@@ -27,7 +28,9 @@ class RejectingProxy(Proxy):
     """Forwards to the relay, whose preamble names both nodes of a connection."""
 
     def __init__(self):
-        self.is_rejecting, self.site_sockets, self.lock = False, [], threading.Lock()
+        self.is_rejecting, self.lock = False, threading.Lock()
+        # Nodes reconnect thousands of times while others are down, and those sockets must close.
+        self.site_sockets = weakref.WeakSet()
         super().__init__((PROXY_PORT,), "127.0.0.1")
 
     def accept_connections(self, listener):
@@ -43,7 +46,7 @@ class RejectingProxy(Proxy):
                     return client.close()
                 server = socket.create_connection((self.target_host, RELAY_PORT))
                 if is_site_c:
-                    self.site_sockets += [client, server]
+                    self.site_sockets |= {client, server}
             for source, destination in ((client, server), (server, client)):
                 source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self.start_thread(self.forward_bytes, source, destination)
