@@ -1,5 +1,5 @@
 # One static library per directory of src/. A module depends only on those before it in this list.
-set(keelkv_modules base io resp client config log store rdb commands shard control server transfer
+set(keelkv_modules base io resp client router config log store rdb commands shard control server transfer
                    backup migration bench cli)
 
 # Each module has two variants: keelkv_MODULE for tests, with the injection points of

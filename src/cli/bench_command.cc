@@ -41,16 +41,6 @@ void handle_interrupt(int signal_number) {
   std::signal(signal_number, SIG_DFL);
 }
 
-Result<std::pair<io::Endpoint, std::string>> parse_site_address(const std::string& text) {
-  const std::size_t separator = text.find('=');
-  if (separator == 0 || separator == std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "{:?} is not SITE=HOST:PORT", text);
-  }
-  KEELKV_ASSIGN_OR_RETURN(const io::Endpoint endpoint,
-                          io::parse_endpoint(text.substr(separator + 1)));
-  return std::pair(endpoint, text.substr(0, separator));
-}
-
 Status add_sites(const BenchArguments& arguments, bench::Options& options) {
   for (const std::string& text : arguments.client_sites) {
     KEELKV_ASSIGN_OR_RETURN(const auto seed, parse_site_address(text));

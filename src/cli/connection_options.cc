@@ -5,22 +5,43 @@
 #include "config/configuration.h"
 
 namespace keelkv::cli {
+namespace {
+
+std::string add_prefix(const char* names, bool is_for_source) {
+  return absl::StrReplaceAll(names, {{"--", is_for_source ? "--source-" : "--"}});
+}
+
+}  // namespace
+
+Result<std::pair<io::Endpoint, std::string>> parse_site_address(const std::string& text) {
+  const std::size_t separator = text.find('=');
+  if (separator == 0 || separator == std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "{:?} is not SITE=HOST:PORT", text);
+  }
+  KEELKV_ASSIGN_OR_RETURN(const io::Endpoint endpoint,
+                          io::parse_endpoint(text.substr(separator + 1)));
+  return std::pair(endpoint, text.substr(0, separator));
+}
 
 CLI::App& CredentialOptions::add_to(CLI::App& command, bool is_for_source) {
   CLI::App& group = *command.add_option_group(is_for_source ? "Source credentials" : "Credentials");
-  const auto add_prefix = [&](const char* names) {
-    return absl::StrReplaceAll(names, {{"--", is_for_source ? "--source-" : "--"}});
-  };
-  group.add_option(add_prefix("--user"), user_, "ACL user")->capture_default_str();
-  group.add_option(add_prefix("--password-file"), password_file_, "File that holds the password")
+  group.add_option(add_prefix("--user", is_for_source), user_, "ACL user")->capture_default_str();
+  group
+      .add_option(add_prefix("--password-file", is_for_source), password_file_,
+                  "File that holds the password")
       ->envname(is_for_source ? "KEELKV_SOURCE_PASSWORD_FILE" : "KEELKV_PASSWORD_FILE");
+  add_tls_options(group, is_for_source);
+  return group;
+}
+
+void CredentialOptions::add_tls_options(CLI::App& group, bool is_for_source) {
   group.add_flag_callback(
-      add_prefix("--tls"), [this] { uses_tls_ = true; },
+      add_prefix("--tls", is_for_source), [this] { uses_tls_ = true; },
       "Connect with TLS; the next options imply it");
   // An empty value, as from an unset shell variable, selects TLS too.
   const auto add_tls_file = [&](const char* names, const char* variable, std::string& path,
                                 const char* description) {
-    return group.add_option(add_prefix(names), path, description)
+    return group.add_option(add_prefix(names, is_for_source), path, description)
         ->envname(fmt::format("KEELKV_{}{}", is_for_source ? "SOURCE_" : "", variable))
         ->each([this](const std::string&) { uses_tls_ = true; });
   };
@@ -31,7 +52,6 @@ CLI::App& CredentialOptions::add_to(CLI::App& command, bool is_for_source) {
   certificate->needs(
       add_tls_file("--tls-key-file,--tls-key", "TLS_KEY_FILE", tls_.key_file, "Its private key")
           ->needs(certificate));
-  return group;
 }
 
 Result<io::Credentials> CredentialOptions::load() const {

@@ -11,11 +11,16 @@
 
 namespace keelkv::cli {
 
+// Parses "SITE=HOST:PORT".
+Result<std::pair<io::Endpoint, std::string>> parse_site_address(const std::string& text);
+
 class CredentialOptions {
  public:
   // Adds the options in a group, which it returns. This object must stay at its address.
   // With `is_for_source`, their names begin with --source-.
   CLI::App& add_to(CLI::App& command, bool is_for_source = false);
+  // Adds only the options for TLS to `group`.
+  void add_tls_options(CLI::App& group, bool is_for_source = false);
 
   // Reads the files that the options name. Any TLS option selects TLS.
   Result<io::Credentials> load() const;

@@ -47,6 +47,14 @@ std::string format_client_addresses(const Json& status, const std::string& direc
       cluster_endpoints.front());
 }
 
+std::string format_router_addresses(const Json& status) {
+  std::vector<std::string> addresses;
+  for (const Json& router : status.at("routers")) {
+    if (!router.at("pid").is_null()) addresses.push_back(router.at("address"));
+  }
+  return addresses.empty() ? "" : fmt::format("  Routers  {}\n", fmt::join(addresses, ", "));
+}
+
 void print_connection_help(const LocalCluster& cluster, const Json& status,
                            const LocalArguments& arguments) {
   const LocalState& state = cluster.get_directory().get_state();
@@ -60,7 +68,8 @@ void print_connection_help(const LocalCluster& cluster, const Json& status,
       "KeelKV is running: {} shards in sites a, b and c, {} ms apart.\n\n{}"
       "  Inspect  keelkv cluster status --address {}\n"
       "  Stop     {}keelkv local down --directory {}\n",
-      shard_count, state.site_delay_ms, format_client_addresses(status, direct_address),
+      shard_count, state.site_delay_ms,
+      format_client_addresses(status, direct_address) + format_router_addresses(status),
       direct_address, arguments.should_detach ? "" : "Ctrl-C, or ", arguments.directory);
   std::fflush(stdout);
 }
@@ -151,7 +160,9 @@ class LocalCommandBuilder {
           KEELKV_ASSIGN_OR_RETURN(const auto nodes, cluster.resolve_targets(arguments.targets));
           return operation(cluster, nodes);
         });
-    command.add_option("TARGET", arguments_->targets, "A node, such as data-a1, or a site")
+    command
+        .add_option("TARGET", arguments_->targets,
+                    "A node, such as data-a1, a site, or a router, such as router-a")
         ->required();
     return command;
   }
@@ -175,6 +186,10 @@ class LocalCommandBuilder {
         ->check(node_count_range);
     command.add_option("--log-nodes", options.log_nodes_per_site, "Log nodes per site [1]")
         ->check(node_count_range);
+    command
+        .add_option("--routers", options.router_kind,
+                    "Run a router in each site, for the endpoints of this kind [none]")
+        ->check(CLI::IsMember({"cluster", "standalone", "none"}));
     command.add_option("--set", options.assignments,
                        "SECTION.KEY=VALUE for keelkv.toml, such as log.lease_duration=1s, "
                        "data_nodes.max_memory=1GiB or log_nodes.max_disk_size=10GiB");

@@ -26,11 +26,13 @@ void add_log_node_command(CLI::App& application);
 void add_migration_command(CLI::App& application);
 void add_quarantine_command(CLI::App& application);
 void add_relay_command(CLI::App& application);
+void add_router_command(CLI::App& application);
 
 inline constexpr std::initializer_list<AddCommand> kSubcommands = {
     add_backup_command,    add_restore_command,   add_bench_command,      add_cluster_command,
     add_data_node_command, add_local_command,     add_export_command,     add_import_command,
     add_log_node_command,  add_migration_command, add_quarantine_command, add_relay_command,
+    add_router_command,
 };
 
 }  // namespace keelkv::cli

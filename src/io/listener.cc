@@ -12,8 +12,7 @@ constexpr Duration kResourceRetryDelay = 100ms;
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Endpoint& endpoint,
-                                                 Callback callback) {
+Result<FileDescriptor> open_listening_socket(const Endpoint& endpoint) {
   KEELKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_endpoint(endpoint));
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -32,6 +31,12 @@ Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Endpoint
     }
     return failure;
   }
+  return socket;
+}
+
+Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const Endpoint& endpoint,
+                                                 Callback callback) {
+  KEELKV_ASSIGN_OR_RETURN(FileDescriptor socket, open_listening_socket(endpoint));
   return std::make_unique<Listener>(loop, std::move(socket), std::move(callback));
 }
 

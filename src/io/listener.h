@@ -9,6 +9,9 @@
 
 namespace keelkv::io {
 
+// Returns a socket for a Listener. Port 0 selects a free port.
+Result<FileDescriptor> open_listening_socket(const Endpoint& endpoint);
+
 // Accepts TCP connections. The callback must not destroy the listener.
 class Listener {
  public:

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "control/messages.h"
 #include "server/connection/client_socket.h"
+#include "server/endpoint/router_socket.h"
 #include "server/port_placement.h"
 #include "server/worker_offload_thread.h"
 
@@ -82,6 +83,7 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
 }
 
 ClientPort::~ClientPort() {
+  routers_.clear();
   get_node().client_count -= connections_.size();
   connections_.clear();
   set_shard(nullptr);
@@ -364,6 +366,7 @@ void ClientPort::evict_slow_sessions(MonotonicTime now, std::uint64_t needed_byt
 
 void ClientPort::close_sessions_after_next_reply() {
   listeners_.close_all();
+  routers_.clear();  // They resume their sessions elsewhere.
   for (const auto& [id, connection] : connections_) connection->close_after_next_reply();
 }
 
@@ -402,10 +405,16 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
   if (view != control::kDirectView) connection->use_gateway();
   if (is_endpoint()) prepare_endpoint_connection(*connection, local_address);
   if (client_count > max_clients) connection->require_operator(worker_.get_loop());
-  count_client(view);
+  register_connection(std::move(connection));
+}
+
+ClientConnection& ClientPort::register_connection(std::unique_ptr<ClientConnection> connection) {
+  count_client(connection->get_view());
   // Until a confirmation, a password that is set later could not be told from one that was missed.
-  if (connection->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});
-  connections_.emplace_hint(connections_.end(), id, std::move(connection));
+  if (connection->get_user() != nullptr)
+    get_node().control_plane->confirm_topology({}, [](bool) {});
+  const std::uint64_t id = connection->get_id();
+  return *connections_.emplace_hint(connections_.end(), id, std::move(connection))->second;
 }
 
 // The other nodes must know of a substitute's clients before the copy in their site returns.

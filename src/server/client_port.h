@@ -21,6 +21,8 @@
 
 namespace keelkv::server {
 
+class RouterSocket;
+
 // The indexes of the endpoints in Worker::get_ports() follow those of all copies.
 constexpr std::uint16_t get_endpoint_port_index(EndpointKind kind) {
   return UINT16_MAX - kEndpointKinds.size() + std::to_underlying(kind);
@@ -80,6 +82,11 @@ class ClientPort final : public PortExecutor {
   std::string describe_endpoint_problem() const;
   // Counts a new connection for this worker, and lets the node's other workers find it.
   void register_endpoint_connection(std::uint64_t id) const;
+  // Passes the socket of `connection` to a RouterSocket. client_port_routers.cc has these three.
+  Status upgrade_connection(ClientConnection& connection);
+  // Returns null at max_clients.
+  ClientConnection* add_routed_connection(ClientConnection::TransportFactory make_transport);
+  void remove_router(const RouterSocket& router);
 
   // --- Pub/Sub ---
 
@@ -148,6 +155,7 @@ class ClientPort final : public PortExecutor {
   void prepare_endpoint_connection(ClientConnection& connection, const io::Endpoint& local_address);
   void apply_endpoint_state(const SharedState& previous);
   void update_endpoint();
+  ClientConnection& register_connection(std::unique_ptr<ClientConnection> connection);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
   void close_idle_connections(MonotonicTime now);
@@ -179,6 +187,7 @@ class ClientPort final : public PortExecutor {
   EndpointFeeds endpoint_feeds_{*this};
   EndpointRetirement retirement_{*this};
   ConnectionMap connections_;
+  std::map<const RouterSocket*, std::unique_ptr<RouterSocket>> routers_;
 };
 
 inline ClientPort& Session::get_port() const { return static_cast<ClientPort&>(port_); }

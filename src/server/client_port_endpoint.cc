@@ -1,6 +1,7 @@
 // The part of a ClientPort that only an endpoint has: its share of the node's connections, and what
 // it does while the cluster or the node cannot serve them.
 #include "server/client_port.h"
+#include "server/endpoint/router_socket.h"
 #include "server/port_placement.h"
 
 namespace keelkv::server {
@@ -69,6 +70,7 @@ void ClientPort::prepare_endpoint_connection(ClientConnection& connection,
 }
 
 void ClientPort::apply_endpoint_state(const SharedState& previous) {
+  for (const auto& [key, router] : routers_) router->apply_state();
   if (awaits_finalization(get_topology()) && !awaits_finalization(*previous.topology)) {
     for (const auto& [id, connection] : connections_) refuse_before_finalization(*connection);
   }

@@ -304,7 +304,8 @@ class DataNode final : public control::DataNodeHost {
   NodeContext& node_;
   const UserCodec user_codec_{node_.commands, node_.password};
   const SharedStateEditor editor_{user_codec_,
-                                  HashSeed{store::key_hash_seed, !node_.password.empty()}};
+                                  HashSeed{store::key_hash_seed, !node_.password.empty()},
+                                  generate_random_hex(64)};
   bool has_had_copy_ = false;
   SharedState state_;  // Belongs to the control thread.
   PortPlacement placement_;

@@ -39,7 +39,7 @@ Status check_edit_size(Arguments arguments) {
 Status check_rule_version(const UserCodec& codec, std::string_view rule, ClusterVersion version) {
   const std::set<std::string_view> commands_of_version_4 = {
       "keelkv|confirm-stopped", "keelkv|read-slots", "keelkv|write-slots", "keelkv|drain",
-      "keelkv|undrain",         "keelkv|move-slots", "keelkv|top"};
+      "keelkv|route",           "keelkv|undrain",    "keelkv|move-slots",  "keelkv|top"};
   if (version >= ClusterVersion::k4 || (!rule.starts_with('+') && !rule.starts_with('-')))
     return {};
   for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));
@@ -187,8 +187,12 @@ Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
 }
 
 Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) const {
-  if (!hash_seed_ || map.settings.contains(kHashSeedKey)) return {};
   Entries entries;
+  if (!ticket_key_.empty() && map.get_version() >= ClusterVersion::k4 &&
+      !map.settings.contains(kTicketKeyName)) {
+    entries.push_back({SharedTableId::kSettings, std::string(kTicketKeyName), ticket_key_});
+  }
+  if (!hash_seed_ || map.settings.contains(kHashSeedKey)) return entries;
   const std::uint64_t seed = hash_seed_->value;
   const std::string mark = encode_cursor_mark(seed, has_marked_cursors(map.settings, seed));
   const auto entry = map.settings.find(kCursorMarkKey);

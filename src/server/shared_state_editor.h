@@ -25,11 +25,16 @@ struct HashSeed {
   bool is_secret = false;  // It is derived from a password.
 };
 
+// This entry of the settings table has the secret with which endpoints sign the tickets of routers.
+inline constexpr std::string_view kTicketKeyName = "ticket-key";
+
 class SharedStateEditor final : public control::SharedStatePolicy {
  public:
-  // `codec` must outlive this object. `hash_seed` becomes that of a cluster that has none yet.
-  explicit SharedStateEditor(const UserCodec& codec, std::optional<HashSeed> hash_seed = {})
-      : codec_(codec), hash_seed_(hash_seed) {}
+  // `codec` must outlive this object. `hash_seed` and `ticket_key` become those of a cluster that
+  // has none yet.
+  explicit SharedStateEditor(const UserCodec& codec, std::optional<HashSeed> hash_seed = {},
+                             std::string ticket_key = {})
+      : codec_(codec), hash_seed_(hash_seed), ticket_key_(std::move(ticket_key)) {}
 
   Status authorize_request(const control::ClusterMap& map,
                            const control::Requester& requester) const override;
@@ -42,6 +47,7 @@ class SharedStateEditor final : public control::SharedStatePolicy {
  private:
   const UserCodec& codec_;
   const std::optional<HashSeed> hash_seed_;
+  const std::string ticket_key_;
 };
 
 }  // namespace keelkv::server

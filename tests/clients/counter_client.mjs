@@ -8,6 +8,8 @@ import {createInterface} from 'node:readline';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {createCluster} from 'redis';
 
+import {connectMixedClients} from './mixed_workloads.mjs';
+
 const TIMEOUT_MS = 1000;
 const TOPOLOGY_REFRESH_DELAY_MS = 100;
 const REPLACEMENT_INTERVAL_MS = 2000;
@@ -22,6 +24,8 @@ const removePrefix = (key) => key.slice(KEY_PREFIX.length);
 // Each connects, and returns functions that increment a key with an optional token, run a
 // transaction, and close.
 const connectors = {
+  'mixed-node': connectMixedClients,
+
   async ioredis(nodes, mode) {
     const options = {redisOptions: {}};
     if (mode !== 'default') options.redisOptions.socketTimeout = TIMEOUT_MS;
@@ -99,7 +103,8 @@ function replaceAfterErrors(client, connect) {
 
 async function runCounter(increment, counter, usesTokens, state) {
   for (;;) {
-    if (counter.acknowledged >= state.limit) {
+    counter.is_idle = counter.acknowledged >= state.limit;
+    if (counter.is_idle) {
       await sleep(POLL_INTERVAL_MS);
       continue;
     }

@@ -26,6 +26,8 @@ from redis.cluster import ClusterNode, ClusterPipeline, RedisCluster
 from redis.exceptions import ClusterDownError, MovedError
 from redis.retry import Retry
 
+from mixed_workloads import MixedClients
+
 TIMEOUT_S = 1
 POLL_INTERVAL_S = 0.02
 REPORT_INTERVAL_S = 0.05
@@ -82,7 +84,8 @@ def send_increment(cluster, counter, uses_tokens):
 
 def run_counter(cluster, counter, uses_tokens, state):
     while True:
-        if counter["acknowledged"] >= state["limit"]:
+        counter["is_idle"] = counter["acknowledged"] >= state["limit"]
+        if counter["is_idle"]:
             time.sleep(POLL_INTERVAL_S)
             continue
         start_time = time.monotonic()
@@ -91,7 +94,7 @@ def run_counter(cluster, counter, uses_tokens, state):
             counter.update(value=value, acknowledged=counter["acknowledged"] + 1)
         except Exception as error:
             counter["failed"] += 1
-            counter["last_error"] = repr(error)
+            counter["last_error"] = f"{type(error).__name__}: {error}"
             time.sleep(POLL_INTERVAL_S)
         counter["max_wait_ms"] = max(counter["max_wait_ms"], 1000 * (time.monotonic() - start_time))
 
@@ -109,10 +112,13 @@ def main():
         logging.disable()
         redis.cluster.copy = SimpleNamespace(deepcopy=copy.copy)
     arguments = json.loads(sys.argv[1])
-    cluster = connect_to_cluster(arguments["addresses"], arguments["mode"])
-    check_game_commands(cluster)
+    if arguments["client"] == "mixed-python":
+        cluster = MixedClients(arguments["addresses"][0])
+    else:
+        cluster = connect_to_cluster(arguments["addresses"], arguments["mode"])
+        check_game_commands(cluster)
     counters = [
-        {"key": key, "acknowledged": 0, "failed": 0, "value": 0, "max_wait_ms": 0}
+        {"key": key, "acknowledged": 0, "failed": 0, "value": 0, "max_wait_ms": 0, "is_idle": True}
         for key in arguments["keys"]
     ]
     state = {"limit": 0}

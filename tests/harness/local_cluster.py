@@ -28,7 +28,8 @@ JsonObject = dict[str, Any]
 class LocalCluster(ManagedCluster):
     """Owns a port range and the processes under `directory`.
 
-    A `target` is a node name, such as data-a1 or log-b1, or a site. `environment` reaches the
+    A `target` is a node name, such as data-a1 or log-b1, a site, or a router, such as router-a.
+    `up_arguments=["--routers", KIND]` starts the routers. `environment` reaches the
     processes that the call starts. `settings` go into the configuration file, for example
     {"log.read_mode": "quorum"}. `up_arguments` are appended to `keelkv local up`. With
     `has_clock_shim`, a test can change each node's clocks through `get_clocks`.
@@ -268,6 +269,13 @@ class LocalCluster(ManagedCluster):
         self, kind: str = "cluster", site: str = "a", timeout_s: float = 30
     ) -> Connection:
         return Connection(self.get_endpoints(kind, site)[0], timeout_s)
+
+    def get_router(self, site: str = "a") -> JsonObject:
+        """Returns the status of the site's router: its pid, address and metrics_address."""
+        return next(router for router in self.get_status()["routers"] if router["site"] == site)
+
+    def connect_to_router(self, site: str = "a", timeout_s: float = 30) -> Connection:
+        return Connection(self.get_router(site)["address"], timeout_s)
 
     def connect_to_replica(self, shard_id: int = 0, index: int = 0) -> Connection:
         """Returns a READONLY connection."""

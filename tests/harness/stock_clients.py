@@ -22,6 +22,11 @@ GO_COMMAND = [
     *("env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "CGO_ENABLED=0", "/usr/bin/go", "run"),
     CLIENTS_DIRECTORY / "counter_client.go",
 ]
+# These run the several workloads of mixed_workloads.py and mixed_workloads.mjs.
+MIXED_COMMANDS = {
+    "mixed-python": CLIENT_COMMANDS["redis-py"],
+    "mixed-node": CLIENT_COMMANDS["ioredis"],
+}
 COUNTER_KEYS = [f"counter{index}" for index in range(50)]
 UNLIMITED = 10**9
 PROGRESS_TIMEOUT_S = 120
@@ -35,7 +40,7 @@ class CounterClient:
         self.counters = [{"acknowledged": 0}] * len(keys)
         self._process = subprocess.Popen(
             [
-                *(GO_COMMAND if client == GO_CLIENT else CLIENT_COMMANDS[client]),
+                *{**CLIENT_COMMANDS, **MIXED_COMMANDS, GO_CLIENT: GO_COMMAND}[client],
                 json.dumps(arguments),
             ],
             stdin=subprocess.PIPE,
@@ -69,6 +74,15 @@ class CounterClient:
     def wait_for_progress(self):
         """Waits for so many increments of each counter that some were sent after this call."""
         self.wait_for_counts([count + 50 for count in self.get_counts()])
+
+    def finish_increments(self):
+        """Waits until no call is pending, so that the counters are final."""
+        self.set_limit(0)
+        wait_until(
+            lambda: all(counter["is_idle"] for counter in self.counters),
+            "the pending calls end",
+            PROGRESS_TIMEOUT_S,
+        )
 
     def close(self):
         self._process.kill()

@@ -9,6 +9,7 @@
 
 #include "cli/cluster/status_table.h"
 #include "cli/local/delay_relay.h"
+#include "cli/local/local_routers.h"
 #include "cli/local/local_status.h"
 #include "cli/polling.h"
 #include "config/node_directory.h"
@@ -69,10 +70,14 @@ bool is_shard_settled(const Json& shard) {
 Result<Json> LocalCluster::start_cluster() {
   KEELKV_RETURN_IF_ERROR(start_nodes(directory_.get_configuration().nodes));
   if (!directory_.get_state().is_initialized) KEELKV_RETURN_IF_ERROR(initialize_cluster());
-  return wait_until_serving();
+  KEELKV_ASSIGN_OR_RETURN(Json status, wait_until_serving());
+  if (directory_.get_state().router_kind == "none") return status;
+  KEELKV_RETURN_IF_ERROR(start_nodes(list_routers()));
+  return collect_status();
 }
 
 Status LocalCluster::stop_cluster() const {
+  KEELKV_RETURN_IF_ERROR(terminate_nodes(list_routers()));
   KEELKV_RETURN_IF_ERROR(terminate_nodes(list_nodes(NodeRole::kData)));
   KEELKV_RETURN_IF_ERROR(terminate_nodes(list_nodes(NodeRole::kLog)));
   // Nothing stays behind outside the directory.
@@ -97,6 +102,10 @@ Result<LocalCluster::Nodes> LocalCluster::resolve_targets(
       selected.push_back(node);
     }
   }
+  for (const NodeConfiguration& router : list_routers()) {
+    known_targets.insert(router.name);
+    if (std::ranges::count(targets, router.name) > 0) selected.push_back(router);
+  }
   for (const std::string& target : targets) {
     if (known_targets.contains(target)) continue;
     return make_error(ErrorCode::kNotFound, "{:?} is no node or site; expected one of: {}", target,
@@ -108,8 +117,9 @@ Result<LocalCluster::Nodes> LocalCluster::resolve_targets(
 Status LocalCluster::start_nodes(const Nodes& nodes) const {
   KEELKV_ASSIGN_OR_RETURN(const io::FileDescriptor lock, directory_.acquire_lock());
   Nodes stopped_nodes = nodes;
-  std::erase_if(stopped_nodes,
-                [this](const auto& node) { return get_process(node.name).find_pid(); });
+  std::erase_if(stopped_nodes, [this](const auto& node) {
+    return is_router(node) || get_process(node.name).find_pid();
+  });
   for (const NodeConfiguration& node : stopped_nodes) KEELKV_RETURN_IF_ERROR(check_ports(node));
   KEELKV_RETURN_IF_ERROR(start_relay());
   for (const NodeConfiguration& node : stopped_nodes) {
@@ -120,6 +130,18 @@ Status LocalCluster::start_nodes(const Nodes& nodes) const {
   for (const NodeConfiguration& node : stopped_nodes) {
     const std::uint16_t port = node.role == NodeRole::kData ? node.client_port : node.peer_port;
     KEELKV_RETURN_IF_ERROR(wait_until_listening(node.name, {node.host, port}));
+  }
+  return start_routers(nodes);
+}
+
+Status LocalCluster::start_routers(const Nodes& nodes) const {
+  for (const LocalRouter& router : list_local_routers(directory_)) {
+    const ManagedProcess process = get_process(router.name);
+    if (std::ranges::count(nodes, router.name, &NodeConfiguration::name) == 0 || process.find_pid())
+      continue;
+    KEELKV_RETURN_IF_ERROR(check_port_is_free(router.address));
+    KEELKV_RETURN_IF_ERROR(process.start(make_router_arguments(directory_, router)));
+    KEELKV_RETURN_IF_ERROR(wait_until_listening(router.name, router.metrics_address));
   }
   return {};
 }
@@ -136,6 +158,7 @@ Status LocalCluster::power_off_nodes(const Nodes& nodes) const {
   KEELKV_RETURN_IF_ERROR(kill_nodes(nodes));
   const config::Configuration& configuration = directory_.get_configuration();
   for (const NodeConfiguration& node : nodes) {
+    if (is_router(node)) continue;
     const log::SharedMemoryKey key{configuration.cluster.name, node.name,
                                    config::resolve_node_directory(configuration, node)};
     node.role == NodeRole::kLog ? log::remove_restart_proof(key) : log::remove_witness_memory(key);
@@ -146,6 +169,7 @@ Status LocalCluster::power_off_nodes(const Nodes& nodes) const {
 Status LocalCluster::wipe_nodes(const Nodes& nodes) const {
   KEELKV_RETURN_IF_ERROR(kill_nodes(nodes));
   for (const NodeConfiguration& node : nodes) {
+    if (is_router(node)) continue;
     const std::filesystem::path directory =
         config::resolve_node_directory(directory_.get_configuration(), node);
     // A log node's restart proof stays, but a data node's shared memory repeats its files.
@@ -241,6 +265,16 @@ Result<Json> LocalCluster::collect_status() const {
   const std::optional<pid_t> relay_pid = get_process(kRelayName).find_pid();
   status["relay"] = {{"pid", relay_pid ? Json(*relay_pid) : Json()},
                      {"site_delay_ms", directory_.get_state().site_delay_ms}};
+  for (const LocalRouter& router : list_local_routers(directory_)) {
+    const ManagedProcess process = get_process(router.name);
+    const std::optional<pid_t> pid = process.find_pid();
+    status["routers"].push_back({{"name", router.name},
+                                 {"site", router.site},
+                                 {"pid", pid ? Json(*pid) : Json()},
+                                 {"is_paused", process.is_paused()},
+                                 {"address", io::format_endpoint(router.address)},
+                                 {"metrics_address", io::format_endpoint(router.metrics_address)}});
+  }
   return status;
 }
 
@@ -259,6 +293,17 @@ LocalCluster::Nodes LocalCluster::list_nodes(NodeRole role) const {
   return nodes;
 }
 
+LocalCluster::Nodes LocalCluster::list_routers() const {
+  Nodes routers;
+  for (const LocalRouter& router : list_local_routers(directory_))
+    routers.push_back({.name = router.name});
+  return routers;
+}
+
+bool LocalCluster::is_router(const NodeConfiguration& node) const {
+  return std::ranges::count(list_local_routers(directory_), node.name, &LocalRouter::name) > 0;
+}
+
 Result<io::Credentials> LocalCluster::load_credentials() const {
   const config::SecuritySettings& security = directory_.get_configuration().security;
   io::Credentials credentials;
@@ -266,14 +311,8 @@ Result<io::Credentials> LocalCluster::load_credentials() const {
     KEELKV_ASSIGN_OR_RETURN(credentials.password,
                             config::read_password_file(security.password_file));
   }
-  if (const std::optional<config::TlsSettings>& tls = security.client_tls) {
-    // Without a certificate authority of its own, the certificate is checked against that of the
-    // nodes, or else against itself.
-    std::filesystem::path ca_file =
-        security.peer_tls ? security.peer_tls->ca_file : tls->certificate_file;
-    if (!tls->ca_file.empty()) ca_file = tls->ca_file;
-    KEELKV_ASSIGN_OR_RETURN(credentials.tls,
-                            io::TlsContext::load({tls->certificate_file, tls->key_file, ca_file}));
+  if (const std::optional<io::TlsOptions> tls = find_client_tls_options(security)) {
+    KEELKV_ASSIGN_OR_RETURN(credentials.tls, io::TlsContext::load(*tls));
   }
   return credentials;
 }

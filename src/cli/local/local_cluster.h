@@ -23,7 +23,8 @@ class LocalCluster {
   Status stop_cluster() const;
   bool has_running_process() const;
 
-  // Each target is the name of a node or of a site.
+  // Each target is the name of a node, of a site or of a router. A site excludes its router, which
+  // belongs to the clients. A router is returned as a node that has only a name.
   Result<Nodes> resolve_targets(const std::vector<std::string>& targets) const;
 
   Status start_nodes(const Nodes& nodes) const;
@@ -49,6 +50,9 @@ class LocalCluster {
   ManagedProcess get_process(const std::string& name) const;
   io::Endpoint get_relay_endpoint(std::uint16_t port_offset) const;
   Nodes list_nodes(config::NodeRole role) const;
+  Nodes list_routers() const;
+  bool is_router(const config::NodeConfiguration& node) const;
+  Status start_routers(const Nodes& nodes) const;
   Result<io::Credentials> load_credentials() const;
   Status check_ports(const config::NodeConfiguration& node) const;
   Status start_relay() const;

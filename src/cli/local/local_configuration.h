@@ -4,6 +4,7 @@
 //   900-959  peer ports, two per node
 //   960-989  metrics ports
 //   990, 991 the relay and its control port
+//   992-997  the routers, then their metrics ports
 #pragma once
 
 #include <cstdint>
@@ -17,6 +18,7 @@ namespace keelkv::cli {
 inline constexpr std::uint16_t kLocalPortCount = 1000;
 inline constexpr std::uint16_t kRelayPortOffset = 990;
 inline constexpr std::uint16_t kRelayControlPortOffset = 991;
+inline constexpr std::uint16_t kRouterPortOffset = 992;
 inline constexpr unsigned kMaxLocalNodesPerSite = 5;  // The limit applies to each role.
 inline constexpr const char* kLocalHost = "127.0.0.1";
 

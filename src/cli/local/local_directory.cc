@@ -9,7 +9,8 @@ namespace keelkv::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalLayout, base_port, shard_count, data_nodes_per_site,
                                    log_nodes_per_site)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalState, layout, site_delay_ms, is_initialized)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalState, layout, site_delay_ms, is_initialized,
+                                                router_kind)
 
 namespace {
 
@@ -70,6 +71,7 @@ Result<LocalDirectory> LocalDirectory::prepare(const fs::path& path, const Local
                               ? directory.read_existing_configuration(options)
                               : directory.make_initial_configuration(options));
   directory.state_.site_delay_ms = options.site_delay_ms.value_or(directory.state_.site_delay_ms);
+  directory.state_.router_kind = options.router_kind.value_or(directory.state_.router_kind);
   std::vector<std::string> assignments = options.assignments;
   if (options.worker_count) {
     assignments.push_back(fmt::format("data_nodes.workers={}", *options.worker_count));

@@ -24,6 +24,7 @@ struct LocalOptions {
   std::optional<unsigned> log_nodes_per_site;
   std::optional<double> site_delay_ms;
   std::optional<unsigned> worker_count;
+  std::optional<std::string> router_kind;
   std::vector<std::string> assignments;
 };
 
@@ -32,6 +33,8 @@ struct LocalState {
   double site_delay_ms = 1;
   // Once set, `local up` never initializes the cluster again, even if every log node is wiped.
   bool is_initialized = false;
+  // Unless this is "none", `local up` starts routers for the endpoints of this kind.
+  std::string router_kind = "none";
 };
 
 class LocalDirectory {

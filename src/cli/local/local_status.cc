@@ -137,6 +137,12 @@ std::string format_local_status(const Json& status) {
                     is_running ? node.at("pid").dump() : "-",
                     node.value("address", node.at("peer_address").get<std::string>())});
   }
+  for (const Json& router : status.value("routers", Json::array())) {
+    if (router.at("pid").is_null()) continue;
+    rows.push_back({router.at("site"), router.at("name"),
+                    router.at("is_paused") ? "paused" : "running", router.at("pid").dump(),
+                    router.at("address")});
+  }
   const Json& cluster = status.at("cluster");
   const bool has_shards = !cluster.is_null() && cluster.at("is_initialized");
   return fmt::format("{}\n{}{}{}", format_problems(status), format_site_table(status),

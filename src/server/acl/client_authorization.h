@@ -37,6 +37,11 @@ class ClientAuthorization {
   const User* get_user() const { return user_; }
   const std::string& get_user_name() const { return user_name_; }
 
+  // Returns whether the client has a user, and no outdated users can have admitted it.
+  bool is_admission_confirmed() const {
+    return user_ != nullptr && unconfirmed_admission_time_ < directory_.get_confirmed_time();
+  }
+
   // Makes the client the default user if that needs no password, and otherwise unauthenticated.
   void reset(MonotonicTime now);
   // Returns false, and changes nothing, unless the user is enabled and accepts `password`.

@@ -1,4 +1,5 @@
 #include "base/logging.h"
+#include "router/protocol.h"
 #include "server/acl/client_authorization.h"
 #include "server/commands/info_commands.h"
 #include "server/commands/session_commands.h"
@@ -36,6 +37,16 @@ void execute_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
 // Unlike AUTH, it admits a default user without a password on a node that cannot confirm its users.
 void execute_keelkv_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
   execute_auth(session, arguments.subspan(1), reply);
+}
+
+// The reply comes from the RouterLink that takes over the socket.
+void execute_route(ClientConnection& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  if (arguments[2] != router::kProtocolVersion) {
+    throw_error("ERR This node supports only version {} of the router's protocol",
+                router::kProtocolVersion);
+  }
+  if (const Status status = session.get_port().upgrade_connection(session); !status)
+    throw_error("ERR {}", status.error().message);
 }
 
 void write_hello_reply(const Session& session, ReplyWriter& reply) {
@@ -205,6 +216,7 @@ constexpr std::array kCommands{
     make_session_row<execute_keelkv_auth>("keelkv|auth", 4,
                                           kAuthenticates | kAllowUnconfirmed | kNoMulti, kCategory,
                                           "username password"),
+    make_session_row<execute_route>("keelkv|route", 3, kHandshake | kNoMulti, kCategory, "version"),
     make_session_row<execute_ping>("ping", -1, kFast | kAllowSubscribed, kCategory, "[message]"),
     make_session_row<execute_echo>("echo", 2, kAnyRole | kFast, kCategory, "message"),
     make_session_row<execute_select>("select", 2, kAnyRole | kFast, kCategory, "0"),

@@ -1,5 +1,6 @@
 #include "base/glob.h"
 #include "server/commands/session_commands.h"
+#include "server/endpoint/routed_session.h"
 
 namespace keelkv::server {
 namespace {
@@ -50,6 +51,12 @@ void execute_publish(Session& session, Arguments arguments, ReplyWriter& reply) 
   const std::size_t message_bytes = arguments[1].size() + arguments[2].size();
   if (message_bytes > kMaxMessageBytes) {
     throw_error("ERR message of {} bytes exceeds {} bytes", message_bytes, kMaxMessageBytes);
+  }
+  // A message has no receipt, so another endpoint may have published it.
+  if (const ClientConnection* const connection = session.find_connection();
+      connection != nullptr && connection->find_routed_session() != nullptr &&
+      connection->find_routed_session()->is_resend()) {
+    return reply.write_integer(0);
   }
   ClientPort& port = session.get_port();
   port.get_outbox().add_message({kScope, std::string(arguments[1]), std::string(arguments[2])});

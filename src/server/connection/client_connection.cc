@@ -194,7 +194,7 @@ void ClientConnection::release_replies() {
   if (is_disconnected) [[unlikely]] {
     std::string discarded_output;
     gate.release_replies(discarded_output);
-  } else if (!gate.is_empty()) {
+  } else if (!gate.is_empty() || routed_session_ != nullptr) {
     const std::size_t byte_count = transport_->send_replies(gate);
     get_port_executor().get_statistics().output_bytes += byte_count;
     if (trace) [[unlikely]] {

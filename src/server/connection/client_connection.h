@@ -26,6 +26,8 @@ class EndpointChannel;
 class EndpointStreams;
 class GatewayClient;
 
+class RoutedSession;
+
 // Checks each request once, executes it if it concerns the connection, and otherwise submits it to
 // a ShardChannel. It sends the replies in the order of the requests.
 class ClientConnection final : public Session, public Subscriber, private io::StreamHandler {
@@ -66,7 +68,9 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   // Precondition: the port has a successor, and is_blocked_on_primary().
   void redirect_blocked_request();
   FanOutGuard& get_fan_out_guard() { return fan_out_guard_; }
-  const ClientTransport& get_transport() const { return *transport_; }
+  ClientTransport& get_transport() const { return *transport_; }
+  // Returns null unless the client uses a router.
+  RoutedSession* find_routed_session() const { return routed_session_; }
 
   // Closes once it has executed the requests that arrive next. A client that waits for each reply
   // then gets the end of the stream before it can send another request.
@@ -145,6 +149,9 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   void receive_message(const Message& message, const std::string* pattern) override;
 
  private:
+  friend class RoutedSession;
+  friend class SessionRecorder;
+
   // A connection only advances in this order.
   enum class Phase : std::uint8_t {
     kOpen,
@@ -238,6 +245,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   Slot last_slot_ = 0;
   std::size_t socket_queued_bytes_ = 0;  // Each release of replies updates this.
   const std::unique_ptr<ClientTransport> transport_;
+  RoutedSession* routed_session_ = nullptr;  // If it is set, it is the transport.
   // It is null on a direct address. Otherwise one of the two pointers below refers to it.
   std::unique_ptr<RemoteChannel> channel_;
   GatewayClient* gateway_client_ = nullptr;

@@ -34,6 +34,13 @@ void ClientSocket::start_timer(Timer timer, Duration delay, std::function<void()
   entry->start_after(delay);
 }
 
+bool ClientSocket::try_release_stream(std::move_only_function<void(io::ReleasedStream)> callback) {
+  if (state_ != State::kLocal || total_output_bytes_ > 0) return false;
+  state_ = State::kReleasing;
+  stream_->release(std::move(callback));
+  return true;
+}
+
 // While the socket is in transit, adopt_socket() applies the requests later.
 void ClientSocket::apply_requests() {
   if (state_ == State::kLent) reclaim_socket();

@@ -70,6 +70,7 @@ class ClientSocket final : public ClientTransport {
                                                      std::function<void()> retry) override {
     return std::make_unique<InputMemoryWait>(exchange_.loop_, budget, std::move(retry));
   }
+  bool try_release_stream(std::move_only_function<void(io::ReleasedStream)> callback) override;
 
  private:
   friend class ConnectionExchange;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "io/stream.h"
 #include "server/memory/input_memory_wait.h"
 #include "shard/reply_gate.h"
 
@@ -36,6 +37,10 @@ class ClientTransport {
   // Returns null if the input cannot pause.
   virtual std::unique_ptr<InputMemoryWait> start_memory_wait(MemoryBudget& budget,
                                                              std::function<void()> retry) = 0;
+  // Works like io::Stream::release(). Returns false if there is no socket, or it has had output.
+  virtual bool try_release_stream(std::move_only_function<void(io::ReleasedStream)> /*callback*/) {
+    return false;
+  }
 };
 
 }  // namespace keelkv::server

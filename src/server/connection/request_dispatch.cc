@@ -2,6 +2,7 @@
 #include "commands/slot_scope.h"
 #include "server/connection/client_connection.h"
 #include "server/endpoint/endpoint_channel.h"
+#include "server/endpoint/routed_session.h"
 #include "server/forwarding/gateway_client.h"
 
 namespace keelkv::server {
@@ -56,6 +57,9 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
 }
 
 [[gnu::always_inline]] inline Dispatch ClientConnection::dispatch_request(ClientRequest& request) {
+  if (routed_session_ != nullptr) {
+    if (const auto dispatch = routed_session_->check_request(request)) return *dispatch;
+  }
   if (request.spec == nullptr) [[unlikely]] {
     return refuse_request(
         make_rejection(get_command_table().describe_rejection(request.arguments)));
@@ -307,6 +311,7 @@ void ClientConnection::finish_request(std::size_t reply_begin) {
   if (resend_guard_.guards_request()) [[unlikely]] {
     resend_guard_.finish_request(failure.get(), reply_begin);
   }
+  if (routed_session_ != nullptr) routed_session_->finish_request(failure.get(), reply_begin);
   if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
     discard_muted_reply(reply_begin);
     if (get_request_state() == kIdle) get_output().advance_mode();
@@ -316,6 +321,7 @@ void ClientConnection::finish_request(std::size_t reply_begin) {
     if (get_request_state() == kIdle) tracker_->finish_request(reply_begin);
     if (is_blocked()) tracker_->handle_blocking();
   }
+  if (routed_session_ != nullptr) routed_session_->record_request();
 }
 
 void ClientConnection::handle_error_reply(const Failure* failure, std::size_t reply_begin) {

@@ -32,7 +32,7 @@ EndpointChannel::~EndpointChannel() {
     used_streams.insert(sent_watch_.stream);
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     const Request& request = requests_[index];
-    if (request.state != State::kAnswered && !routing_) abandon_request(request);
+    if (request.state != State::kAnswered) abandon_request(request);
     if (request.state != State::kSent) continue;
     request.stream->end_request(context_index_, request.stamp);
     used_streams.insert(request.stream);
@@ -100,6 +100,11 @@ void EndpointChannel::record_refusal() {
 
 std::optional<shard::Stamp> EndpointChannel::find_first_unanswered_stamp() const {
   return requests_.empty() ? std::nullopt : std::optional(requests_[0].stamp);
+}
+
+bool EndpointChannel::has_exempt_request() const {
+  return !requests_.empty() && (blocking_.is_blocked_on_stream ||
+                                streams_.get_time() - progress_time_ < 2 * kProgressInterval);
 }
 
 // --- Taking requests ---

@@ -80,6 +80,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // Returns the stamp of the oldest submitted request whose reply is not in the connection's
   // output. That output has the replies of all earlier requests, also of the connection's own.
   std::optional<shard::Stamp> find_first_unanswered_stamp() const;
+  // Returns whether the oldest request is blocked, or has recently been reported as running.
+  bool has_exempt_request() const;
   // Returns the slot of the WATCH that is in effect.
   std::optional<Slot> find_watched_slot() const;
   // The client has sent WATCH for `slot` to another endpoint. Its next EXEC gets the reply that the

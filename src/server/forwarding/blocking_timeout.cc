@@ -94,7 +94,8 @@ std::optional<std::string> reduce_blocking_timeout(const commands::CommandTable&
                                                    std::int64_t now_ms) {
   std::vector<std::string_view> arguments;
   const CommandSpec* const spec = parse_command(table, command_bytes, arguments);
-  const auto timeout = spec == nullptr ? std::nullopt : find_timeout(*spec, arguments, now_ms);
+  if (spec == nullptr || !spec->has_flag(commands::kBlocking)) return std::nullopt;
+  const auto timeout = find_timeout(*spec, arguments, now_ms);
   if (!timeout) return std::nullopt;
   const std::int64_t rest_ms = std::max(timeout->duration - elapsed_time, 1ms).count();
   const std::string argument = is_stream_read(*spec)

@@ -24,9 +24,9 @@ bool may_block(const commands::CommandSpec& spec, commands::Arguments arguments)
 // Returns whether the command blocks with a timeout, and leaves its element only in its reply.
 bool is_timed_pop(const commands::CommandSpec& spec, commands::Arguments arguments);
 
-// Returns `command_bytes`, which encode one blocking command, with `elapsed_time` subtracted from
+// Returns `command_bytes`, which begin with one command, with `elapsed_time` subtracted from
 // its timeout. At least 1 ms remains, because 0 means no timeout. Returns nullopt if the command
-// has no timeout, or one that is invalid at `now_ms`.
+// does not block, has no timeout, or one that is invalid at `now_ms`.
 std::optional<std::string> reduce_blocking_timeout(const commands::CommandTable& table,
                                                    std::string_view command_bytes,
                                                    std::chrono::milliseconds elapsed_time,

@@ -1,0 +1,271 @@
+#include "router/endpoint_selector.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "base/checksum.h"
+#include "base/logging.h"
+
+namespace keelkv::router {
+namespace {
+
+using Candidate = EndpointSelector::Candidate;
+using enum EndpointSelector::Cause;
+
+constexpr Duration kBusyHeartbeatInterval = 20ms;
+constexpr Duration kIdleHeartbeatInterval = 100ms;
+constexpr Duration kStandbyHeartbeatInterval = 250ms;
+// After this much silence of the path, the standby links must show that they still work.
+constexpr Duration kSuspicionDelay = 30ms;
+// A silent link is replaced after this, because TCP's retransmissions become ever rarer.
+constexpr Duration kLinkTimeout = 3s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+constexpr Duration kSlowRoundTripTime = 25ms;
+// With the path, this many links are healthy, and one more if all of them are in one site.
+constexpr std::size_t kMinLinkCount = 2;
+
+bool is_established(const Candidate& candidate) {
+  return candidate.link && candidate.link->is_established();
+}
+
+bool is_configured(const Candidate& candidate) { return candidate.option_index != SIZE_MAX; }
+
+// Precondition: is_established(candidate).
+Health get_health(const Candidate& candidate) {
+  const bool is_slow = candidate.link->get_round_trip_time() > kSlowRoundTripTime;
+  return std::max(candidate.link->get_status().health,
+                  is_slow ? Health::kDegraded : Health::kServing);
+}
+
+}  // namespace
+
+std::string_view get_cause_name(EndpointSelector::Cause cause) {
+  constexpr std::array kNames{"start", "failure", "silence", "timeout", "health", "return"};
+  static_assert(kNames.size() == std::to_underlying(kCount));
+  return kNames.at(std::to_underlying(cause));
+}
+
+EndpointSelector::EndpointSelector(Host& host, const std::vector<io::Endpoint>& addresses,
+                                   std::uint64_t seed)
+    : host_(host), seed_(seed) {
+  for (const io::Endpoint& address : addresses) {
+    candidates_.push_back(std::make_unique<Candidate>(
+        Candidate{.address = address, .option_index = candidates_.size()}));
+  }
+}
+
+bool EndpointSelector::is_responsive(const Candidate& candidate, MonotonicTime now) const {
+  return is_established(candidate) && candidate.link->measure_silence(now) < kSilenceTimeout;
+}
+
+bool EndpointSelector::is_healthy(const Candidate& candidate, MonotonicTime now) const {
+  return is_responsive(candidate, now) && get_health(candidate) == Health::kServing;
+}
+
+bool EndpointSelector::is_path_suspect(MonotonicTime now) const {
+  return path_ != nullptr && path_->link->measure_silence(now) >= kSuspicionDelay;
+}
+
+// --- Links ---
+
+void EndpointSelector::update_links(MonotonicTime now, bool is_busy) {
+  has_news_ = false;
+  for (const auto& candidate : candidates_) {
+    if (candidate->link) check_link(*candidate, now);
+  }
+  if (std::exchange(has_new_directory_, false)) update_candidates();
+  select_standby_links(now);
+  const Duration path_interval = is_busy ? kBusyHeartbeatInterval : kIdleHeartbeatInterval;
+  const Duration standby_interval =
+      is_path_suspect(now) ? kBusyHeartbeatInterval : kStandbyHeartbeatInterval;
+  for (const auto& candidate : candidates_) {
+    if (!is_established(*candidate)) continue;
+    candidate->link->send_heartbeat(now,
+                                    candidate.get() == path_ ? path_interval : standby_interval);
+  }
+}
+
+// The router closes the path's link with apply_change().
+void EndpointSelector::check_link(Candidate& candidate, MonotonicTime now) {
+  EndpointLink& link = *candidate.link;
+  if (std::optional<Directory> directory = link.take_directory()) {
+    const Status status = accept_directory(candidate, *std::move(directory));
+    if (!status && &candidate != path_) return close_link(candidate, status.error().message, now);
+  }
+  if (!is_healthy(candidate, now)) {
+    candidate.healthy_since.reset();
+  } else if (!candidate.healthy_since) {
+    candidate.healthy_since = now;
+    candidate.last_error.clear();
+  }
+  if (&candidate == path_) return;
+  if (link.get_error()) return close_link(candidate, link.get_error()->message, now);
+  if (link.measure_silence(now) >= kLinkTimeout) close_link(candidate, "it does not answer", now);
+}
+
+void EndpointSelector::close_link(Candidate& candidate, std::string_view cause, MonotonicTime now) {
+  if (!cause.empty() && candidate.last_error != cause) {
+    candidate.last_error = cause;
+    log_warning("endpoint {}: {}", io::format_endpoint(candidate.address), cause);
+  }
+  const bool was_stable = now - candidate.link->get_start_time() > kMaxRetryDelay;
+  candidate.retry_delay =
+      was_stable ? 0ms : std::clamp(2 * candidate.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  candidate.retry_time = now + candidate.retry_delay;
+  candidate.healthy_since.reset();
+  candidate.link.reset();
+}
+
+// A link that is being opened counts as healthy until it is late, so that few are opened at once.
+void EndpointSelector::select_standby_links(MonotonicTime now) {
+  std::size_t healthy_count = 0;
+  std::string_view first_site;
+  bool has_two_sites = false;
+  for (const auto& entry : candidates_) {
+    Candidate& candidate = *entry;
+    const bool is_needed =
+        healthy_count < kMinLinkCount || (!has_two_sites && candidate.site != first_site);
+    if (!is_needed) {
+      if (candidate.link && &candidate != path_) close_link(candidate, "", now);
+      continue;
+    }
+    if (!candidate.link && now >= candidate.retry_time) {
+      candidate.link =
+          std::make_unique<EndpointLink>(host_, candidate.address, candidate.site, has_news_);
+    }
+    const bool is_opening = candidate.link && !candidate.link->is_established() &&
+                            candidate.last_error.empty() && candidate.return_delay == 0s &&
+                            now - candidate.link->get_start_time() < kSilenceTimeout;
+    if (!is_opening && !is_healthy(candidate, now)) continue;
+    if (healthy_count++ == 0) first_site = candidate.site;
+    has_two_sites |= candidate.site != first_site;
+  }
+}
+
+// --- Candidates ---
+
+// A mistake in one address must not send requests to another cluster. Only the first address may
+// lead to a new one, as after a restore, once no node of the previous one answers.
+Status EndpointSelector::accept_directory(Candidate& candidate, Directory directory) {
+  if (directory_.kind != EndpointKind::kNone && directory.kind != directory_.kind) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster endpoints and standalone endpoints cannot be mixed");
+  }
+  const auto is_other_link = [&](const auto& other) {
+    return other.get() != &candidate && is_established(*other) && !other->node_name.empty();
+  };
+  if (!directory_.cluster_id.empty() && directory.cluster_id != directory_.cluster_id &&
+      (candidate.option_index != 0 || std::ranges::any_of(candidates_, is_other_link))) {
+    return make_error(ErrorCode::kInvalidArgument, "it belongs to cluster {:?} instead of {:?}",
+                      directory.cluster_id, directory_.cluster_id);
+  }
+  candidate.node_name = directory.node_name;
+  candidate.site = directory.site;
+  if (path_ == nullptr || path_ == &candidate) directory_ = std::move(directory);
+  has_new_directory_ = true;
+  return {};
+}
+
+void EndpointSelector::update_candidates() {
+  for (const auto& candidate : candidates_) candidate->is_listed = false;
+  for (const EndpointAddress& endpoint : directory_.endpoints) {
+    const io::Endpoint address{endpoint.host, endpoint.port};
+    auto known = std::ranges::find_if(candidates_, [&](const auto& candidate) {
+      return candidate->address == address ||
+             (is_configured(*candidate) && candidate->node_name == endpoint.node_name);
+    });
+    if (known == candidates_.end())
+      known = candidates_.insert(known, std::make_unique<Candidate>(Candidate{.address = address}));
+    (*known)->site = endpoint.site;
+    (*known)->is_listed = true;
+  }
+  std::erase_if(candidates_, [this](const auto& candidate) {
+    return !candidate->is_listed && !is_configured(*candidate) && candidate.get() != path_;
+  });
+  // An endpoint is as near as the first configured address of its site.
+  std::map<std::string, std::size_t> site_ranks;
+  for (const auto& candidate : candidates_) {
+    std::size_t& rank = site_ranks.try_emplace(candidate->site, SIZE_MAX).first->second;
+    rank = std::min(rank, candidate->option_index);
+  }
+  std::ranges::sort(candidates_, {}, [&](const auto& candidate) {
+    return std::tuple(
+        candidate->site.empty() ? candidate->option_index : site_ranks[candidate->site],
+        candidate->option_index, compute_checksum(io::format_endpoint(candidate->address), seed_));
+  });
+}
+
+std::string EndpointSelector::describe_errors() const {
+  std::vector<std::string> errors;
+  for (const auto& candidate : candidates_) {
+    if (!is_configured(*candidate)) continue;
+    errors.push_back(
+        fmt::format("{}: {}", io::format_endpoint(candidate->address),
+                    candidate->last_error.empty() ? "no answer" : candidate->last_error));
+  }
+  return fmt::to_string(fmt::join(errors, "; "));
+}
+
+// --- The path ---
+
+// Precondition: both the path and `candidate` are responsive.
+bool EndpointSelector::may_replace_path(const Candidate& candidate, MonotonicTime now) const {
+  return candidate.link->measure_silence(now) < kSuspicionDelay &&
+         (get_health(candidate) < get_health(*path_) ||
+          (candidate.healthy_since && now - *candidate.healthy_since >= candidate.return_delay));
+}
+
+std::optional<EndpointSelector::Change> EndpointSelector::plan_change(MonotonicTime now) {
+  const bool has_failed = path_ != nullptr && (!is_established(*path_) ||
+                                               path_->link->measure_silence(now) >= kLinkTimeout);
+  const bool is_silent = path_ != nullptr && !has_failed && !is_responsive(*path_, now);
+  Candidate* best = nullptr;
+  for (const auto& candidate : candidates_) {
+    // The first path is the nearest, unless that is late.
+    if (path_start_time_ == MonotonicTime() && best == nullptr && candidate->link &&
+        !candidate->link->is_established() && candidate->last_error.empty() &&
+        now - candidate->link->get_start_time() < kSilenceTimeout) {
+      return std::nullopt;
+    }
+    if (!is_responsive(*candidate, now)) continue;
+    // A standby link of a silent site has had no heartbeat that could show it.
+    if (is_silent && now - candidate->link->get_input_time() > kSilenceTimeout - kSuspicionDelay)
+      continue;
+    if (path_ != nullptr && candidate.get() != path_ && is_responsive(*path_, now) &&
+        !may_replace_path(*candidate, now)) {
+      continue;
+    }
+    if (best == nullptr || get_health(*candidate) < get_health(*best)) best = candidate.get();
+  }
+  if (has_failed) return Change{best, kFailure};
+  if (best == nullptr || best == path_) return std::nullopt;
+  if (path_ == nullptr) return Change{best, kStart};
+  if (is_silent) return Change{best, kSilence};
+  return Change{best, get_health(*best) < get_health(*path_) ? kHealth : kReturn};
+}
+
+void EndpointSelector::apply_change(const Change& change, MonotonicTime now) {
+  if (path_ != nullptr) {
+    if (change.cause != kReturn) {
+      // Only a fault that the endpoint does not announce is likely to repeat.
+      const bool is_repeated = now - path_start_time_ < kMinReturnDelay + path_->return_delay &&
+                               path_->link->get_status().health == Health::kServing;
+      path_->return_delay =
+          std::clamp(is_repeated ? 2 * path_->return_delay : 0s, kMinReturnDelay, kMaxReturnDelay);
+    }
+    const std::optional<Error> error = path_->link->get_error();
+    close_link(*path_, error ? error->message : "", now);
+  }
+  path_ = change.candidate;
+  path_start_time_ = now;
+  has_news_ = true;
+  if (path_ == nullptr) return log_warning("left the endpoint ({})", get_cause_name(change.cause));
+  log_info("using endpoint {} of node {:?} in site {:?} ({})", io::format_endpoint(path_->address),
+           path_->node_name, path_->site, get_cause_name(change.cause));
+}
+
+}  // namespace keelkv::router

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "router/endpoint_link.h"
+
+namespace keelkv::router {
+
+// Knows the cluster's endpoints, keeps links to the nearest ones, and decides which of them is the
+// router's path.
+class EndpointSelector {
+ public:
+  // The path counts as silent after this long without an answer.
+  static constexpr Duration kSilenceTimeout = 100ms;
+  // An endpoint that the router has left must be healthy for this long before the router returns.
+  // The delay doubles, up to the second value, while each return is short.
+  static constexpr Duration kMinReturnDelay = 2s;
+  static constexpr Duration kMaxReturnDelay = 64s;
+
+  enum class Cause : std::uint8_t {
+    kStart,
+    kFailure,
+    kSilence,
+    kTimeout,
+    kHealth,  // The endpoint is slow, drains, stops or is being removed.
+    kReturn,
+    kCount,
+  };
+
+  struct Candidate {
+    io::Endpoint address;
+    std::size_t option_index = SIZE_MAX;  // This is its index in --address, unless it was learned.
+    std::string node_name = {};           // These two are empty while they are unknown.
+    std::string site = {};
+    bool is_listed = true;  // The last directory has it.
+    std::unique_ptr<EndpointLink> link = {};
+    std::string last_error = {};
+    MonotonicTime retry_time = MonotonicTime::min();
+    Duration retry_delay{};
+    std::optional<MonotonicTime> healthy_since = {};
+    Duration return_delay{};
+  };
+
+  // The router should make `candidate` its path. A planned change may wait for pending replies.
+  struct Change {
+    bool is_planned() const { return cause >= Cause::kHealth; }
+
+    Candidate* candidate = nullptr;  // It is null if the path has failed, and none is left.
+    Cause cause = Cause::kStart;
+  };
+
+  // `seed` orders the endpoints that are equally near, so that routers spread over them.
+  EndpointSelector(Host& host, const std::vector<io::Endpoint>& addresses, std::uint64_t seed);
+
+  // Returns whether update_links() should run before the next tick.
+  bool has_news() const { return has_news_; }
+  // Opens and closes standby links, and sends heartbeats. `is_busy`: requests are pending.
+  void update_links(MonotonicTime now, bool is_busy);
+  std::optional<Change> plan_change(MonotonicTime now);
+  // Closes the link of the present path.
+  void apply_change(const Change& change, MonotonicTime now);
+
+  const Candidate* find_path() const { return path_; }
+  // Returns the last accepted one, which is empty before the first link.
+  const Directory& get_directory() const { return directory_; }
+  const std::vector<std::unique_ptr<Candidate>>& get_candidates() const { return candidates_; }
+  // Names each configured address with its last error.
+  std::string describe_errors() const;
+
+ private:
+  bool is_responsive(const Candidate& candidate, MonotonicTime now) const;
+  bool is_healthy(const Candidate& candidate, MonotonicTime now) const;
+  bool is_path_suspect(MonotonicTime now) const;
+  bool may_replace_path(const Candidate& candidate, MonotonicTime now) const;
+  void check_link(Candidate& candidate, MonotonicTime now);
+  void close_link(Candidate& candidate, std::string_view cause, MonotonicTime now);
+  Status accept_directory(Candidate& candidate, Directory directory);
+  void update_candidates();
+  void select_standby_links(MonotonicTime now);
+
+  Host& host_;
+  const std::uint64_t seed_;
+  bool has_news_ = true;
+  bool has_new_directory_ = false;
+  std::vector<std::unique_ptr<Candidate>> candidates_;  // The nearest is first.
+  Candidate* path_ = nullptr;
+  MonotonicTime path_start_time_;
+  Directory directory_;
+};
+
+std::string_view get_cause_name(EndpointSelector::Cause cause);
+
+}  // namespace keelkv::router

@@ -1,0 +1,218 @@
+#include "server/endpoint/router_link.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace router;
+
+// The sessions stop at kMaxLinkQueuedBytes, so only a router that sends without reading reaches it.
+constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
+constexpr std::size_t kMaxPendingStampCount = 65536;
+constexpr std::size_t kMaxAddressBytes = 256;
+// Tickets are renewed, and follow a confirmation of the users, at this interval.
+constexpr Duration kRefreshInterval = 1s;
+
+std::unexpected<Error> make_protocol_error(std::string_view cause) {
+  return make_error(ErrorCode::kCorruption, "protocol error: {}", cause);
+}
+
+}  // namespace
+
+RouterLink::RouterLink(Host& host, PortExecutor& port, std::string ticket_key)
+    : host_(host), port_(port), ticket_key_(std::move(ticket_key)) {}
+
+RouterLink::~RouterLink() {
+  is_closing_ = true;
+  for (const auto& [id, session] : std::exchange(sessions_, {})) session->destroy_connection();
+}
+
+void RouterLink::start() {
+  host_.get_connection().get_output().append(kUpgradeReply);
+  update_directory();
+  send_status(/*answers_heartbeat=*/true);
+}
+
+// --- Input ---
+
+std::size_t RouterLink::handle_input(std::string_view input) {
+  Result<std::size_t> consumed_bytes =
+      read_frames<RouterFrame>(input, [this](const auto& frame) { return handle_frame(frame); });
+  if (host_.get_connection().get_queued_bytes() > kMaxQueuedBytes)
+    consumed_bytes = make_protocol_error("the router does not read");
+  if (!consumed_bytes) host_.close_link(consumed_bytes.error());
+  return consumed_bytes.value_or(input.size());
+}
+
+Status RouterLink::handle_frame(const Attach& frame) {
+  if (origin_ || frame.host.size() > kMaxAddressBytes) return make_protocol_error("invalid Attach");
+  signer_.emplace(ticket_key_, frame.secret);
+  origin_ = std::make_shared<Origin>();
+  origin_->id = signer_->derive_origin_id() | 1U;
+  origin_->generation = frame.generation;
+  // A cluster client cannot be sent to a Unix socket, and ignores a topology with one.
+  router_address_ = io::format_endpoint({frame.host, std::max<std::uint16_t>(frame.port, 1)});
+  return {};
+}
+
+Status RouterLink::handle_frame(const Heartbeat& /*frame*/) {
+  send_status(/*answers_heartbeat=*/true);
+  return {};
+}
+
+Status RouterLink::handle_frame(const AcknowledgeOrigin& frame) {
+  if (!origin_) return make_protocol_error("an acknowledgement precedes Attach");
+  Stamp end_stamp = frame.end_stamp;
+  std::vector<Stamp> stamps;
+  for (const StampRange& range : frame.pending_ranges) {
+    if (!stamps.empty() && range.first <= stamps.back())
+      return make_protocol_error("the pending stamps do not ascend");
+    if (range.first >= frame.end_stamp ||
+        range.count >
+            std::min(kMaxPendingStampCount - stamps.size(), frame.end_stamp - range.first)) {
+      end_stamp = std::min(range.first, frame.end_stamp);
+      break;
+    }
+    for (std::uint64_t index = 0; index < range.count; ++index)
+      stamps.push_back(range.first + index);
+  }
+  origin_->acknowledgement.end_stamp = end_stamp;
+  origin_->acknowledgement.pending_stamps = std::move(stamps);
+  return {};
+}
+
+Status RouterLink::handle_frame(const OpenSession& frame) {
+  if (!origin_ || frame.session_id == 0 || sessions_.contains(frame.session_id) ||
+      frame.client_address.size() > kMaxAddressBytes ||
+      std::ranges::any_of(frame.client_address, [](unsigned char byte) { return byte < ' '; })) {
+    return make_protocol_error("invalid OpenSession");
+  }
+  RoutedSession* session = nullptr;
+  ClientConnection* const connection = host_.add_connection([&](io::StreamHandler& handler) {
+    auto transport = std::make_unique<RoutedSession>(*this, frame.session_id, handler);
+    session = transport.get();
+    return transport;
+  });
+  if (connection == nullptr) {
+    write_frame(SessionClosed{frame.session_id, "max number of clients reached"});
+    return {};
+  }
+  sessions_.emplace(frame.session_id, session);
+  ClientInfo& info = connection->get_info();
+  info.is_routed = true;
+  info.address = frame.client_address;
+  std::ranges::replace(info.address, ' ', '_');
+  if (port_.get_endpoint_kind() == EndpointKind::kCluster) info.endpoint_address = router_address_;
+  session->open(*connection, origin_, frame);
+  return {};
+}
+
+Status RouterLink::handle_frame(const AbortSession& frame) {
+  if (const auto session = sessions_.extract(frame.session_id))
+    session.mapped()->destroy_connection();
+  return {};
+}
+
+// The router may not know yet that a session has ended.
+template <typename SessionFrame>
+Status RouterLink::handle_frame(const SessionFrame& frame) {
+  RoutedSession* const session = find_session(frame.session_id);
+  if (session == nullptr || session->handle_frame(frame)) return {};
+  return make_protocol_error("a session's input exceeds its credit, or its stamps do not ascend");
+}
+
+// --- Sessions ---
+
+RoutedSession* RouterLink::find_session(SessionId id) const {
+  const auto entry = sessions_.find(id);
+  return entry == sessions_.end() ? nullptr : entry->second;
+}
+
+void RouterLink::remove_session(SessionId id, std::string_view error) {
+  if (is_closing_) return;
+  timers_.erase(timers_.lower_bound({id, {}}),
+                timers_.lower_bound({id, ClientTransport::Timer::kCount}));
+  std::erase_if(trackers_by_receiver_, [id](const auto& entry) { return entry.second == id; });
+  if (sessions_.erase(id) > 0) write_frame(SessionClosed{id, std::string(error)});
+}
+
+void RouterLink::await_receiver(SessionId tracker_id, SessionId receiver_id) {
+  trackers_by_receiver_.emplace(receiver_id, tracker_id);
+  const RoutedSession* const receiver = find_session(receiver_id);
+  if (receiver != nullptr && receiver->is_restored()) handle_restored_session(receiver_id);
+}
+
+void RouterLink::handle_restored_session(SessionId id) {
+  while (const auto entry = trackers_by_receiver_.extract(id))
+    find_session(entry.mapped())->restore_tracking(find_session(id));
+}
+
+void RouterLink::flush() {
+  Connection& connection = host_.get_connection();
+  while (!ready_sessions_.empty()) {
+    if (connection.get_queued_bytes() >= kMaxLinkQueuedBytes)
+      return connection.request_drain_notification();
+    RoutedSession& session = ready_sessions_.front();
+    ready_sessions_.pop_front();
+    session.send_frames();
+  }
+}
+
+// --- Status and timers ---
+
+void RouterLink::send_status(bool answers_heartbeat) {
+  health_ = host_.get_health();
+  min_stamp_ = std::max<Stamp>(min_stamp_, host_.read_unix_time() * (1ms / 1us));
+  write_frame(EndpointStatus{health_, answers_heartbeat, min_stamp_});
+}
+
+void RouterLink::raise_min_stamp(Stamp stamp) {
+  if (stamp <= min_stamp_) return;
+  min_stamp_ = stamp;
+  send_status(/*answers_heartbeat=*/false);
+}
+
+void RouterLink::update_directory() {
+  const ExecutorContext& context = port_.get_context();
+  const control::Topology& topology = port_.get_topology();
+  Directory directory{.cluster_id = topology.cluster_id,
+                      .kind = port_.get_endpoint_kind(),
+                      .node_name = std::string(context.node_name),
+                      .site = std::string(context.site),
+                      .write_timeout = host_.get_write_timeout()};
+  for (const control::NodeEndpoints& node : topology.endpoints) {
+    if (const std::uint16_t port = node.ports.get_port(directory.kind); port != 0)
+      directory.endpoints.push_back({node.node_name, node.site, node.host, port});
+  }
+  if (directory == directory_) return;
+  directory_ = std::move(directory);
+  write_frame(directory_);
+}
+
+void RouterLink::tick() {
+  const MonotonicTime now = port_.read_clock();
+  const SharedState previous = std::exchange(state_, port_.get_context().state);
+  if (state_.topology != previous.topology) update_directory();
+  if (host_.get_health() != health_) send_status(/*answers_heartbeat=*/false);
+  if (const bool has_new_users = state_.users != previous.users;
+      has_new_users || now >= next_refresh_time_) {
+    next_refresh_time_ = now + kRefreshInterval;
+    const UnixMilliseconds unix_time = host_.read_unix_time();
+    for (const auto& [id, session] : sessions_) session->refresh_state(unix_time, has_new_users);
+  }
+  run_timers(now);
+}
+
+void RouterLink::start_timer(SessionId id, ClientTransport::Timer timer, Duration delay,
+                             std::function<void()> action) {
+  timers_.try_emplace({id, timer}, RunningTimer{port_.read_clock() + delay, std::move(action)});
+}
+
+// An action only wakes or aborts its connection.
+void RouterLink::run_timers(MonotonicTime now) {
+  for (auto next = timers_.begin(); next != timers_.end();) {
+    const auto entry = next++;
+    if (now >= entry->second.deadline) timers_.extract(entry).mapped().action();
+  }
+}
+
+}  // namespace keelkv::server

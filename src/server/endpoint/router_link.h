@@ -1,0 +1,124 @@
+// This file defines an endpoint's end of a router's connection. It performs no I/O, and reads
+// clocks only through its port and its host. docs/contributors/router.md describes the protocol.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <map>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "router/connection.h"
+#include "router/protocol.h"
+#include "router/ticket.h"
+#include "server/connection/client_connection.h"
+#include "server/endpoint/routed_session.h"
+
+namespace keelkv::server {
+
+// Multiplexes the sessions of one router. Each is a ClientConnection of the port, whose transport
+// is a RoutedSession. They end with the link, and the router resumes them on another.
+class RouterLink final : public io::StreamHandler {
+ public:
+  static constexpr Duration kTickInterval = 50ms;
+
+  class Host {
+   public:
+    virtual ~Host() = default;
+
+    virtual router::Connection& get_connection() = 0;
+    virtual UnixMilliseconds read_unix_time() const = 0;
+    virtual router::Health get_health() const = 0;
+    virtual Duration get_write_timeout() const = 0;
+    // Adds a connection with an EndpointChannel to the port. Returns null at max_clients.
+    virtual ClientConnection* add_connection(ClientConnection::TransportFactory make_transport) = 0;
+    // See ClientTransport.
+    virtual std::unique_ptr<InputMemoryWait> start_memory_wait(MemoryBudget& budget,
+                                                               std::function<void()> retry) = 0;
+    // Asks for a call of flush() after the sessions' turns.
+    virtual void schedule_flush() = 0;
+    // Destroys the link, possibly at once.
+    virtual void close_link(const Error& error) = 0;
+  };
+
+  // `ticket_key` is the cluster's.
+  RouterLink(Host& host, PortExecutor& port, std::string ticket_key);
+  ~RouterLink() override;
+
+  // --- For the host ---
+
+  // Sends the reply to KEELKV ROUTE, and the first frames.
+  void start();
+  // Call this every kTickInterval, and after each change of the port's state.
+  void tick();
+  void flush();
+
+  // io::StreamHandler
+  std::size_t handle_input(std::string_view input) override;
+  void handle_close(const Error& error) override { host_.close_link(error); }
+  void handle_output_drained() override { host_.schedule_flush(); }
+
+  // --- For the sessions ---
+
+  Host& get_host() const { return host_; }
+  const router::TicketSigner& get_signer() const { return *signer_; }
+  void write_frame(const router::EndpointFrame& frame) {
+    router::write_frame(host_.get_connection().get_output(), frame);
+  }
+  void schedule_sending(RoutedSession& session) {
+    if (session.ready_hook.is_linked()) return;
+    ready_sessions_.push_back(session);
+    host_.schedule_flush();
+  }
+  RoutedSession* find_session(router::SessionId id) const;
+  void remove_session(router::SessionId id, std::string_view error);
+  void raise_min_stamp(router::Stamp stamp);
+  void start_timer(router::SessionId id, ClientTransport::Timer timer, Duration delay,
+                   std::function<void()> action);
+  // Calls RoutedSession::restore_tracking() of `tracker_id` once `receiver_id` has been restored.
+  void await_receiver(router::SessionId tracker_id, router::SessionId receiver_id);
+  void handle_restored_session(router::SessionId id);
+
+ private:
+  using ReadyList = boost::intrusive::list<
+      RoutedSession,
+      boost::intrusive::member_hook<RoutedSession, Session::ListHook, &RoutedSession::ready_hook>,
+      boost::intrusive::constant_time_size<false>>;
+
+  struct RunningTimer {
+    MonotonicTime deadline;
+    std::function<void()> action;
+  };
+
+  Status handle_frame(const router::Attach& frame);
+  Status handle_frame(const router::Heartbeat& frame);
+  Status handle_frame(const router::AcknowledgeOrigin& frame);
+  Status handle_frame(const router::OpenSession& frame);
+  Status handle_frame(const router::AbortSession& frame);
+  template <typename SessionFrame>
+  Status handle_frame(const SessionFrame& frame);
+
+  void send_status(bool answers_heartbeat);
+  void update_directory();
+  void run_timers(MonotonicTime now);
+
+  Host& host_;
+  PortExecutor& port_;
+  const std::string ticket_key_;
+  // These three are set by Attach.
+  std::optional<router::TicketSigner> signer_;
+  std::shared_ptr<Origin> origin_;
+  std::string router_address_;
+  router::Health health_ = router::Health::kServing;
+  router::Stamp min_stamp_ = 0;
+  router::Directory directory_;
+  SharedState state_;  // tick() has last seen this.
+  MonotonicTime next_refresh_time_;
+  bool is_closing_ = false;
+  std::unordered_map<router::SessionId, RoutedSession*> sessions_;
+  ReadyList ready_sessions_;
+  std::map<std::pair<router::SessionId, ClientTransport::Timer>, RunningTimer> timers_;
+  std::multimap<router::SessionId, router::SessionId> trackers_by_receiver_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,66 @@
+// The workloads of the client "mixed-node" of counter_client.mjs, all with default settings.
+// A key begins with its workload's name and a colon. Each call increments the key once, and throws
+// if it sees a wrong reply.
+
+import {ClusterBatch, GlideClusterClient} from '@valkey/valkey-glide';
+import Redis from 'ioredis';
+import assert from 'node:assert/strict';
+import {setTimeout as sleep} from 'node:timers/promises';
+import {createCluster} from 'redis';
+
+const PUBLISH_INTERVAL_MS = 5;
+
+// A message is lost while a subscription is renewed, so each is repeated until it arrives.
+function makeMessageWorkload(subscribe, publish, increment) {
+  const lastMessages = new Map();
+  return async (key) => {
+    if (!lastMessages.has(key)) {
+      lastMessages.set(key, 0);
+      await subscribe(key, (message) => lastMessages.set(key, Number(message)));
+    }
+    const expectedMessage = lastMessages.get(key) + 1;
+    while (lastMessages.get(key) < expectedMessage) {
+      await publish(key, String(expectedMessage));
+      await sleep(PUBLISH_INTERVAL_MS);
+    }
+    return increment(key);
+  };
+}
+
+export async function connectMixedClients(nodes) {
+  const connectIoredis = (options) => new Redis.Cluster(nodes, options).on('error', () => {});
+  const connectNodeRedis = () =>
+      createCluster({rootNodes: nodes.map((socket) => ({socket}))}).on('error', () => {}).connect();
+  const ioredis = connectIoredis();
+  const [nodeRedis, publisher, shardSubscriber, glide] = await Promise.all([
+    connectNodeRedis(), connectNodeRedis(), connectNodeRedis(),
+    GlideClusterClient.createClient(
+        {addresses: nodes, advancedConfiguration: {connectionTimeout: 60000}})
+  ]);
+  const makeIoredisSubscriber = (options) => makeMessageWorkload(
+      (channel, handle) =>
+          connectIoredis(options).on('message', (_, message) => handle(message)).subscribe(channel),
+      (channel, message) => publisher.publish(channel, message), (key) => ioredis.incr(key));
+
+  const workloads = {
+    'ioredis': (key) => ioredis.incr(key),
+    'node-redis': (key) => nodeRedis.incr(key),
+    'glide': (key) => glide.incr(key),
+    async 'glide-batch'(key) {
+      const batch = new ClusterBatch(false);
+      for (const value of '1234') batch.set(`{${key}}:order`, value);
+      const replies = await glide.exec(batch.get(`{${key}}:order`).incr(key), true);
+      assert.equal(replies[4], '4');
+      return replies[5];
+    },
+    'ioredis-subscriber': makeIoredisSubscriber({}),
+    'ioredis-refreshing-subscriber': makeIoredisSubscriber({slotsRefreshInterval: 1000}),
+    'node-redis-shard-subscriber': makeMessageWorkload(
+        (channel, handle) => shardSubscriber.sSubscribe(channel, handle),
+        (channel, message) => publisher.sPublish(channel, message), (key) => nodeRedis.incr(key)),
+  };
+  return {
+    increment: (key) => workloads[key.split(':')[0]](key),
+    runTransaction: () => nodeRedis.multi().set('a', '1').incr('a').exec(),
+  };
+}
