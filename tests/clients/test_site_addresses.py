@@ -140,3 +140,21 @@ def test_restart_of_a_gateway_and_resharding_return_no_error(start_cluster, star
         cluster.run_cluster("reshard", "--shards", shard_count)
     wait_for_progress(clients)
     check_exact_counters(clients)
+
+
+def test_clients_of_a_cluster_endpoint_get_no_error_from_a_crash_elsewhere_a_drain_or_a_stop(
+    start_cluster, start_clients
+):
+    cluster = start_cluster(shard_count=3, up_arguments=("--data-nodes", 2))
+    clients = start_clients([cluster.get_node_endpoint(GATEWAY_NODE)])
+    # The drain sends the clients to the site's other node, and the stop sends them back.
+    for change_cluster in [
+        lambda: cluster.kill_nodes("data-a1"),
+        lambda: (cluster.start_nodes("data-a1"), cluster.wait_until_healthy()),
+        lambda: cluster.run_cluster("drain", "--node", GATEWAY_NODE),
+        lambda: cluster.run_cluster("undrain", "--node", GATEWAY_NODE),
+        lambda: cluster.terminate_node(f"data-{CLIENT_SITE}2"),
+    ]:
+        change_cluster()
+        wait_for_progress(clients)
+        check_exact_counters(clients)
