@@ -44,4 +44,4 @@ Without feeds, a port tests the same flags as before. With them, each tracking w
 
 ## Tests
 
-`tests/integration/server/test_endpoint_messages.py`, `tests/fault/test_endpoint_tracking.py`, and the scenarios of `tests/integration/test_client_tracking.py`.
+`tests/unit/server/feed_receiver_test.cc`, `tests/integration/server/test_endpoint_messages.py`, `tests/fault/test_endpoint_tracking.py`, and the scenarios of `tests/integration/test_client_tracking.py`.

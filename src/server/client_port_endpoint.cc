@@ -36,6 +36,8 @@ std::string select_presented_address(const NodeContext& node, const io::Endpoint
 }  // namespace
 
 void ClientPort::distribute_connection(io::FileDescriptor socket) {
+  // Another worker may have finished its shutdown, and would not close the connection in time.
+  if (worker_.is_shutting_down()) return accept_connection(control::kDirectView, std::move(socket));
   Worker* const worker = get_node().workers[get_node().placement->assign_connection()];
   worker->post([worker, kind = get_endpoint_kind(), socket = std::move(socket)]() mutable {
     get_endpoint_port(*worker, kind).accept_connection(control::kDirectView, std::move(socket));
@@ -80,6 +82,8 @@ void ClientPort::apply_endpoint_state(const SharedState& previous) {
 void ClientPort::update_endpoint() {
   endpoint_feeds_.update_feeds();
   retirement_.update(MonotonicClock::now());
+  // A load balancer then tries another node at once.
+  if (worker_.is_shutting_down() && !retirement_.may_redirect()) listeners_.close_all();
 }
 
 std::string ClientPort::describe_endpoint_problem() const {

@@ -33,7 +33,7 @@ void WorkerShutdown::advance_phase() {
     enter_phase(Phase::kRedirecting, now);
   // node-redis waits forever for a newly listed port that has closed. So the ports leave the site
   // views first, and then redirect the clients that still use their last slots.
-  if (has_site_clients(now) && !has_lasted(ViewUsage::kDrainDuration))
+  if (has_redirectable_clients(now) && !has_lasted(ViewUsage::kDrainDuration))
     earliest_closing_time_ = now + ViewUsage::kDrainDuration;
   if (phase_ == Phase::kRedirecting && now >= earliest_closing_time_ &&
       (!has_sessions || has_lasted(redirections_.is_quiet(now) ? kMinRedirectionDuration
@@ -71,9 +71,11 @@ bool WorkerShutdown::hand_over_primaries() const {
   return is_finished;
 }
 
-bool WorkerShutdown::has_site_clients(MonotonicTime now) const {
+bool WorkerShutdown::has_redirectable_clients(MonotonicTime now) const {
   return std::ranges::any_of(worker_.get_ports(), [now](const auto& entry) {
-    return entry.second->get_view_usage().get_used_view_mask(now) != 0;
+    const ClientPort& port = *entry.second;
+    return port.get_view_usage().get_used_view_mask(now) != 0 ||
+           (port.get_successor() && !port.get_connections().empty());
   });
 }
 

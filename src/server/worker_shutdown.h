@@ -27,7 +27,8 @@ class WorkerShutdown {
   void enter_phase(Phase phase, MonotonicTime now);
   // Returns whether no copy is a primary, and all that have clients know where to redirect them.
   bool hand_over_primaries() const;
-  bool has_site_clients(MonotonicTime now) const;
+  // Returns whether a site address or a cluster endpoint has clients that must learn of another.
+  bool has_redirectable_clients(MonotonicTime now) const;
   // Returns whether a session has connected or sent a request after `time`.
   bool has_session_active_after(MonotonicTime time) const;
 

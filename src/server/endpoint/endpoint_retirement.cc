@@ -30,18 +30,21 @@ std::optional<io::Endpoint> select_successor(const ClientPort& port) {
 void EndpointRetirement::update(MonotonicTime now) {
   const std::optional<io::Endpoint> successor =
       port_.get_topology().are_endpoints_retiring ? select_successor(port_) : std::nullopt;
-  const bool may_redirect = port_.get_endpoint_kind() == EndpointKind::kCluster &&
-                            port_.get_node().self.load_balancer_address.empty();
-  port_.set_successor(may_redirect ? successor : std::nullopt);
+  port_.set_successor(may_redirect() ? successor : std::nullopt);
   if (!successor) {
     start_time_.reset();
-  } else if (may_redirect) {
+  } else if (may_redirect()) {
     redirect_blocked_clients();
   } else if (!start_time_) {
     start_time_ = now;
     round_index_ = 0;
   }
   close_connections(now);
+}
+
+bool EndpointRetirement::may_redirect() const {
+  return port_.get_endpoint_kind() == EndpointKind::kCluster &&
+         port_.get_node().self.load_balancer_address.empty();
 }
 
 void EndpointRetirement::redirect_blocked_clients() const {

@@ -19,6 +19,7 @@ class EndpointRetirement {
 
   // Call this periodically, and after a change of the topology.
   void update(MonotonicTime now);
+  bool may_redirect() const;
 
  private:
   void redirect_blocked_clients() const;

@@ -2,6 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import ClusterClient, Connection, compute_slot, wait_until
 from harness.metrics import fetch_page, get_metrics_address
 
@@ -54,3 +56,19 @@ def test_cluster_client_of_a_stopping_endpoint_gets_no_error(start_cluster):
             assert client.execute("INCR", "counter") == count
         stop.result()
         assert client.execute("INCR", "counter") == count + 1
+
+
+def test_stopping_standalone_endpoint_closes_between_requests(start_cluster):
+    cluster = start_cluster(shard_count=2)
+    address = cluster.get_node_endpoint("data-b1", "standalone")
+    with Connection(address) as client, ThreadPoolExecutor() as executor:
+        count = client.execute("INCR", "counter")
+        stop = executor.submit(cluster.terminate_node, "data-b1")
+        with pytest.raises(ConnectionError):
+            while True:
+                assert client.execute("INCR", "counter") == count + 1
+                count += 1
+        stop.result()
+    # The request that met the closed connection was not executed.
+    with cluster.connect_to_endpoint("standalone", "a") as client:
+        assert client.execute("GET", "counter") == str(count)
