@@ -26,6 +26,9 @@ namespace {
 constexpr std::size_t kKeysBatchSize = 1024;
 // A scoped KEYS ends with the slot in which it passes this, so that it stays on the worker.
 constexpr std::size_t kMaxScopedKeyCount = 4096;
+// An endpoint's page may cost a round trip between sites, so it examines this many keys for MATCH
+// or TYPE, which takes much less time.
+constexpr std::size_t kMaxFilteredKeyCount = 2048;
 constexpr std::uint64_t kStoreCursorCount = std::uint64_t{1} << store::kScanCursorBits;
 constexpr SlotRange kAllSlots{0, kSlotCount - 1};
 
@@ -182,16 +185,22 @@ void check_scanned_slots(const CommandContext& context, SlotRange range, std::ui
 }
 
 // Writes the reply of SCAN for a cursor of the store. It adds `cursor_base` to the next cursor,
-// unless that is 0. Returns the number of keys that it has examined.
-std::size_t write_scan_page(CommandContext& context, SlotRange range, std::uint64_t cursor,
-                            std::uint64_t cursor_base, const ScanOptions& options) {
+// unless that is 0. It examines up to `max_examined_count` keys to find COUNT matching ones.
+ScanCounts write_scan_page(CommandContext& context, SlotRange range, std::uint64_t cursor,
+                           std::uint64_t cursor_base, const ScanOptions& options,
+                           std::size_t max_examined_count) {
   const std::size_t position = context.reply.get_position();
   ScanCounts counts;
-  const std::uint64_t next_cursor = write_scanned_keys(context, range, cursor, options, counts);
+  std::uint64_t next_cursor = cursor;
+  std::size_t step_count = 0;
+  do {
+    next_cursor = write_scanned_keys(context, range, next_cursor, options, counts);
+  } while (next_cursor != 0 && counts.written_count < options.count &&
+           ++step_count < max_examined_count / options.count);
   check_scanned_slots(context, range, cursor, next_cursor, options);
   insert_scan_header(context.reply, position, next_cursor == 0 ? 0 : cursor_base + next_cursor,
                      counts.written_count);
-  return counts.examined_count;
+  return counts;
 }
 
 // Covers the first range. A position of another hash seed starts its slot again.
@@ -202,10 +211,13 @@ void execute_scoped_scan(CommandContext& context) {
   const std::uint64_t cursor_base = is_hash_seed_replaced ? kStoreCursorCount : 0;
   const bool is_continued = cursor - cursor_base < kStoreCursorCount &&
                             store::get_cursor_slot(cursor - cursor_base) == scope.ranges[0].first;
-  scope.value = write_scan_page(
+  const ScanOptions options = parse_scan_options(context.arguments.subspan(2), ValueType::kNone);
+  const ScanCounts counts = write_scan_page(
       context, scope.ranges[0],
       is_continued ? cursor - cursor_base : store::get_first_cursor(scope.ranges[0].first),
-      cursor_base, parse_scan_options(context.arguments.subspan(2), ValueType::kNone));
+      cursor_base, options, kMaxFilteredKeyCount);
+  const std::size_t max_step_count = std::max<std::size_t>(kMaxFilteredKeyCount / options.count, 1);
+  scope.value = std::max(counts.written_count, counts.examined_count / max_step_count);
 }
 
 // The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
@@ -235,7 +247,7 @@ void execute_scan(CommandContext& context) {
     throw_error("ERR invalid cursor: it belongs to another shard; scan every shard again");
   }
   write_scan_page(context, kAllSlots, cursor % kStoreCursorCount, generation * kStoreCursorCount,
-                  options);
+                  options, options.count);
 }
 
 void execute_keys(CommandContext& context) {

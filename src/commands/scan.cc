@@ -43,8 +43,9 @@ std::uint64_t make_table_cursor(std::uint64_t position) {
   return position != 0 && is_hash_seed_replaced ? position + kReplacedSeedBit : position;
 }
 
-ScanOptions parse_scan_options(Arguments options, ValueType scanned_type) {
-  ScanOptions parsed;
+ScanOptions parse_scan_options(Arguments options, ValueType scanned_type,
+                               const ScanOptions& defaults) {
+  ScanOptions parsed = defaults;
   for (ArgumentReader reader(options, 0); reader.has_next();) {
     if (reader.accept_keyword("count", 1)) {
       const std::int64_t count = reader.read_integer();

@@ -44,7 +44,8 @@ std::uint64_t parse_table_cursor(std::string_view argument);
 std::uint64_t make_table_cursor(std::uint64_t position);
 
 // `options` are the arguments after the cursor. `scanned_type` is kNone for the keyspace.
-ScanOptions parse_scan_options(Arguments options, ValueType scanned_type);
+ScanOptions parse_scan_options(Arguments options, ValueType scanned_type,
+                               const ScanOptions& defaults = {});
 
 // Completes a reply whose `element_count` elements were written since `position`.
 void insert_scan_header(resp::ReplyWriter& reply, std::size_t position, std::uint64_t next_cursor,

@@ -20,7 +20,7 @@ namespace keelkv::commands {
 struct SlotScope {
   // These are ascending and not empty. A handler that covers only the first slots removes the rest.
   std::vector<SlotRange> ranges;
-  // SCAN returns the number of keys that it has examined. A change of libraries takes its time, or
+  // SCAN returns how much of its COUNT it has used. A change of libraries takes its time, or
   // 0 to be given one, which it returns if the other shards must follow. With 1, SCRIPT LOAD keeps
   // its script only as long as EVAL would.
   std::int64_t value = 0;

@@ -334,6 +334,23 @@ Result<RequestResult> ControlNode::answer_fan_out_query(const FanOutQuery& query
                     query.client_host, query.move_id);
 }
 
+void ControlNode::answer_node_query(const NodeQuery& query, const RequestCallback& callback) {
+  host_.answer_query(query, [mailbox = loop_.get_mailbox(), callback](std::string reply) {
+    mailbox->post(
+        [callback, result = RequestResult{.reply = std::move(reply)}] { callback(result); });
+  });
+}
+
+// A node of release 0.4 would close its link.
+std::vector<std::string> ControlNode::list_data_nodes() const {
+  std::vector<std::string> names{self_.name};
+  if (topology_->cluster_version < ClusterVersion::k4) return names;
+  for (const auto& [name, node] : get_map().nodes) {
+    if (node.role == NodeRole::kData && name != self_.name) names.push_back(name);
+  }
+  return names;
+}
+
 bool ControlNode::is_map_confirmed() const {
   return MonotonicClock::now() < confirmed_time_ + kUserLeaseDuration;
 }
@@ -390,8 +407,9 @@ void ControlNode::publish_confirmation(MonotonicTime time) {
 }
 
 void ControlNode::poll_system_shard() {
+  const MonotonicTime query_time = node_queries_.poll(MonotonicClock::now());
   const MonotonicTime waiter_deadline = waiter_.poll(MonotonicClock::now());
-  poll_timer_.start_at(std::min(waiter_deadline, system_shard_.poll()));
+  poll_timer_.start_at(std::min({query_time, waiter_deadline, system_shard_.poll()}));
 }
 
 bool ControlNode::has_unpublished_map() const {

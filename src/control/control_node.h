@@ -11,6 +11,7 @@
 #include "control/control_service.h"
 #include "control/copy_fit_monitor.h"
 #include "control/member_lag_monitor.h"
+#include "control/node_queries.h"
 #include "control/peer_connections.h"
 #include "control/replica_waiter.h"
 #include "control/slow_copy_monitor.h"
@@ -59,6 +60,8 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   // See ControlPlane::confirm_fan_out().
   void confirm_fan_out(const FanOutQuery& query, const std::function<void(bool)>& callback);
 
+  void query_nodes(ClusterQuery query) { node_queries_.add_query(std::move(query), get_time()); }
+
   // See SystemShard.
   void submit_request(const ControllerRequest& request, const RequestCallback& callback) {
     system_shard_.submit_request(request, callback);
@@ -87,6 +90,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void publish_map(std::function<void()> callback) override;
   void publish_confirmation(MonotonicTime time) override;
   Result<RequestResult> answer_fan_out_query(const FanOutQuery& query) override;
+  void answer_node_query(const NodeQuery& query, const RequestCallback& callback) override;
 
   void set_link_monitored(const std::string& node, bool is_monitored) override {
     peers_.set_link_monitored(node, is_monitored);
@@ -101,6 +105,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
 
   void handle_request(const std::string& target_node, PeerRequest request,
                       RequestCallback callback);
+  std::vector<std::string> list_data_nodes() const;
   void handle_command(CopyCommand command);
   void handle_broadcast(Broadcast message);
   void refresh_node(const std::string& node, std::function<void()> callback);
@@ -149,6 +154,10 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   std::deque<HeldBroadcast> held_broadcasts_;
   std::size_t held_broadcast_bytes_ = 0;
   ReplicaWaiter replica_waiter_{loop_, view_, std::bind_front(&ControlNode::refresh_node, this)};
+  NodeQueries node_queries_{
+      {.list_data_nodes = std::bind_front(&ControlNode::list_data_nodes, this),
+       .send_request = std::bind_front(&ControlNode::send_request, this),
+       .request_poll = std::bind_front(&ControlNode::request_poll, this)}};
   AdminService admin_service_{*this};
   ControlService service_;
   const std::shared_ptr<io::PeerVersions> peer_versions_;

@@ -62,6 +62,10 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::confirm_fan_out, query, std::move(callback));
   }
 
+  void query_nodes(ClusterQuery query) override {
+    post(&ControlNode::query_nodes, std::move(query));
+  }
+
   void wait_for_replicas(ReplicaWait wait) override {
     post(&ControlNode::wait_for_replicas, std::move(wait));
   }

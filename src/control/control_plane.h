@@ -30,7 +30,9 @@ class Shard;
 
 namespace keelkv::control {
 
+struct ClusterQuery;
 struct FanOutQuery;
+struct NodeQuery;
 
 // Pub/Sub messages are dropped while a queue on their way has this size.
 inline std::size_t get_max_message_queue_bytes(const config::NodeConfiguration& node) {
@@ -62,6 +64,10 @@ class DataNodeHost {
 
   // See server::FanOutRegistry.
   virtual std::optional<std::size_t> count_informed_fan_outs(const FanOutQuery& query) = 0;
+
+  // Executes a client's command on every port, then calls `callback` on any thread.
+  virtual void answer_query(const NodeQuery& query,
+                            std::function<void(std::string reply)> callback) = 0;
 
   // See io::get_earliest_expiry_time().
   virtual UnixMilliseconds get_certificate_expiry_time() const = 0;
@@ -125,6 +131,9 @@ class ControlPlane {
   // Calls `callback` with true if every node of the first shard has a count for `query`, and one
   // count is positive.
   virtual void confirm_fan_out(const FanOutQuery& query, std::function<void(bool)> callback) = 0;
+
+  // Sends the query to every data node, including this one.
+  virtual void query_nodes(ClusterQuery query) = 0;
 
   virtual void wait_for_replicas(ReplicaWait wait) = 0;
 

@@ -107,13 +107,21 @@ struct FanOutQuery {
   std::uint64_t connection_age_ms = 0;
 };
 
-using PeerRequest = std::variant<PublishMap, MapPositionQuery, ControllerRequest, FanOutQuery>;
+// Asks for DataNodeHost::answer_query(), which the answer has as `reply`. Needs ClusterVersion::k4.
+struct NodeQuery {
+  std::vector<std::string> arguments;  // This is a client's command.
+  std::uint64_t caller_id = 0;
+};
+
+using PeerRequest =
+    std::variant<PublishMap, MapPositionQuery, ControllerRequest, FanOutQuery, NodeQuery>;
 
 struct RequestResult {
   // A MapPositionQuery gets both. A ControllerRequest gets the LSN of the record that it committed.
   Epoch epoch = 0;
   Lsn lsn = 0;
   std::uint64_t change_count = 0;  // The number of changes in that record.
+  std::string reply = {};
 };
 
 using RequestCallback = std::function<void(const Result<RequestResult>& result)>;

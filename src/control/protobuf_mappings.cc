@@ -47,9 +47,10 @@ KEELKV_MAP_STRUCT(control::PublishMap, PublishMap, min_lsn);
 KEELKV_MAP_STRUCT(control::MapPositionQuery, MapPositionQuery, cluster_id);
 KEELKV_MAP_STRUCT(control::FanOutQuery, FanOutQuery, client_host, command, move_id,
                   connection_age_ms);
+KEELKV_MAP_STRUCT(control::NodeQuery, NodeQuery, arguments, caller_id);
 KEELKV_MAP_VARIANT(control::PeerRequest, PeerRequest, publish_map, map_position_query,
-                   controller_request, fan_out_query);
-KEELKV_MAP_STRUCT(control::RequestResult, RequestResult, epoch, lsn, change_count);
+                   controller_request, fan_out_query, node_query);
+KEELKV_MAP_STRUCT(control::RequestResult, RequestResult, epoch, lsn, change_count, reply);
 KEELKV_MAP_STRUCT(control::HandOver, HandOver, epoch, successor_node);
 KEELKV_MAP_STRUCT(control::ReplaceLogMember, ReplaceLogMember, node);
 KEELKV_MAP_STRUCT(control::DiscardLogMember, DiscardLogMember, node);

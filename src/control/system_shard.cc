@@ -64,7 +64,10 @@ void SystemShard::handle_request(PeerRequest request, RequestCallback callback) 
   const auto count_fan_outs = [&](const FanOutQuery& query) {
     callback(host_.answer_fan_out_query(query));
   };
-  std::visit(Overloaded{publish, report_position, execute, count_fan_outs}, request);
+  const auto answer_query = [&](const NodeQuery& query) {
+    host_.answer_node_query(query, callback);
+  };
+  std::visit(Overloaded{publish, report_position, execute, count_fan_outs, answer_query}, request);
 }
 
 void SystemShard::schedule_planning() {

@@ -35,6 +35,9 @@ class SystemShardHost {
   virtual Result<RequestResult> answer_fan_out_query(const FanOutQuery& /*query*/) {
     return RequestResult();
   }
+  virtual void answer_node_query(const NodeQuery& /*query*/, const RequestCallback& callback) {
+    callback(RequestResult());
+  }
 };
 
 }  // namespace keelkv::control

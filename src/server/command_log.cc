@@ -15,6 +15,8 @@ std::string abbreviate_argument(std::string_view argument) {
 
 void CommandLog::add_entry(Entry entry, resp::Arguments arguments, std::size_t max_entry_count) {
   entry.id = next_id_++;
+  if (!entries_.empty() && entries_.front().time == entry.time)
+    entry.index_in_millisecond = entries_.front().index_in_millisecond + 1;
   const std::size_t kept_count =
       arguments.size() > kMaxArgumentCount ? kMaxArgumentCount - 1 : arguments.size();
   for (const std::string_view argument : arguments.first(kept_count)) {

@@ -23,9 +23,10 @@ class CommandLog {
     std::vector<std::string> arguments;
     std::string client_address;
     std::string client_name;
+    std::uint64_t index_in_millisecond = 0;  // This many earlier entries have the same time.
   };
 
-  // Sets `entry.id`, copies `arguments` into it within the limits above, and keeps the newest
+  // Numbers `entry`, copies `arguments` into it within the limits above, and keeps the newest
   // `max_entry_count` entries.
   void add_entry(Entry entry, resp::Arguments arguments, std::size_t max_entry_count);
 

@@ -22,6 +22,7 @@
 #include "io/watcher.h"
 #include "log/client/witness_thread.h"
 #include "server/client_port.h"
+#include "server/commands/node_commands.h"
 #include "server/commands/session_commands.h"
 #include "server/memory/buffer_reclaim.h"
 #include "server/memory/memory_monitor.h"
@@ -216,6 +217,11 @@ class DataNode final : public control::DataNodeHost {
       return std::nullopt;
     return node_.fan_outs.count_informed_fan_outs({query.client_host, query.command}, query.move_id,
                                                   MonotonicClock::now());
+  }
+
+  void answer_query(const control::NodeQuery& query,
+                    std::function<void(std::string)> callback) override {
+    answer_node_query(node_, query, std::move(callback));
   }
 
   log::WitnessStore& get_witness_store() override { return witness_thread_.get_store(); }

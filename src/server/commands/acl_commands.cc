@@ -1,4 +1,5 @@
 #include "server/commands/control_requests.h"
+#include "server/commands/node_commands.h"
 #include "server/commands/session_commands.h"
 #include "server/shared_state_editor.h"
 
@@ -90,16 +91,20 @@ void execute_dryrun(Session& session, Arguments arguments, ReplyWriter& reply) {
   }
 }
 
-void execute_log(Session& session, Arguments arguments, ReplyWriter& reply) {
-  AclLog& log = session.get_port().get_acl_log();
+std::size_t parse_entry_count(Arguments arguments) {
+  return arguments.size() == 3 ? parse_count(arguments[2]) : 10;
+}
+
+void execute_log(const PortCall& call, ReplyWriter& reply) {
+  const Arguments arguments = call.arguments;
+  AclLog& log = call.port.get_acl_log();
   if (arguments.size() > 3) throw_syntax_error();
   if (arguments.size() == 3 && is_keyword(arguments[2], "reset")) {
     log.clear();
     reply.write_ok();
     return;
   }
-  const std::size_t count =
-      std::min(log.get_entries().size(), arguments.size() == 3 ? parse_count(arguments[2]) : 10);
+  const std::size_t count = std::min(log.get_entries().size(), parse_entry_count(arguments));
   reply.write_array_header(count);
   for (std::size_t index = 0; index < count; ++index) {
     const AclLog::Entry& entry = log.get_entries()[index];
@@ -113,6 +118,19 @@ void execute_log(Session& session, Arguments arguments, ReplyWriter& reply) {
     write_field(reply, "client-info", "addr=" + entry.client_address);
   }
 }
+
+resp::Reply merge_logs(const MergeCall& call, ReplyParts&& parts) {
+  if (parts.front().type != resp::ReplyType::kArray) return parts.front();
+  constexpr std::size_t kAgeIndex = 9;
+  resp::Reply total = concatenate_elements(std::move(parts));
+  keep_highest(
+      total, std::min(parse_entry_count(call.arguments), AclLog::kMaxEntryCount),
+      [](const resp::Reply& entry) { return -parse_float(entry.elements[kAgeIndex].text); });
+  return total;
+}
+
+constexpr NodeCommand kNodeCommands[] = {
+    {"acl|log", NodeCommand::Effect::kLists, execute_log, merge_logs}};
 
 constexpr std::uint32_t kOpen = kAnyRole | kNoScript;
 constexpr std::uint32_t kRestricted = kOpen | kAdmin;
@@ -128,7 +146,8 @@ constexpr std::array kCommands{
     make_session_row<execute_list<false>>("acl|users", 2, kClusterWide, 0),
     make_session_row<execute_dryrun>("acl|dryrun", -4, kClusterWide | kSkipSlowLog, 0,
                                      "username command [arg ...]"),
-    make_session_row<execute_log>("acl|log", -2, kRestricted, 0, "[count | RESET]"),
+    make_session_row<execute_on_port<execute_log>>("acl|log", -2, kRestricted, 0,
+                                                   "[count | RESET]"),
     make_session_row<reply_ok>("acl|save", 2, kRestricted, 0),
     make_session_row<execute_whoami>("acl|whoami", 2, kOpen, 0),
     make_session_row<execute_cat>("acl|cat", -2, kOpen, 0, "[category]"),
@@ -137,6 +156,8 @@ constexpr std::array kCommands{
 };
 
 }  // namespace
+
+std::span<const NodeCommand> get_acl_node_commands() { return kNodeCommands; }
 
 std::span<const CommandSpec> get_acl_commands() { return kCommands; }
 

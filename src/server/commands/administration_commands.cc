@@ -1,6 +1,7 @@
 // This file implements CONFIG, HOTKEYS and KEELKV.
 #include "base/glob.h"
 #include "server/commands/control_requests.h"
+#include "server/commands/node_commands.h"
 #include "server/commands/session_commands.h"
 #include "server/shared_state_editor.h"
 
@@ -12,6 +13,7 @@ using namespace commands;
 constexpr std::size_t kDefaultEntryCount = 10;
 
 void execute_config_get(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const bool is_standalone = session.get_port().get_endpoint_kind() == EndpointKind::kStandalone;
   const std::size_t reply_begin = reply.get_position();
   std::size_t match_count = 0;
   for (const auto& parameter : session.get_port().get_settings().values) {
@@ -19,7 +21,8 @@ void execute_config_get(Session& session, Arguments arguments, ReplyWriter& repl
       return match_glob(pattern, parameter.first, /*ignore_case=*/true);
     };
     if (std::ranges::none_of(arguments.subspan(2), matches)) continue;
-    write_field(reply, parameter.first, parameter.second);
+    write_field(reply, parameter.first,
+                is_standalone && parameter.first == "cluster-enabled" ? "no" : parameter.second);
     ++match_count;
   }
   reply.insert_map_header(reply_begin, match_count);
@@ -35,21 +38,39 @@ void execute_config_set(Session& session, Arguments arguments, ReplyWriter& /*re
   submit_shared_edit(session, arguments, std::move(edit), EditReply::kOk);
 }
 
-void execute_config_resetstat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  session.get_port().reset_statistics();
+void execute_config_resetstat(const PortCall& call, ReplyWriter& reply) {
+  call.port.reset_statistics();
   reply.write_ok();
 }
 
-void execute_hotkeys(Session& session, Arguments arguments, ReplyWriter& reply) {
+std::size_t parse_hot_key_count(Arguments arguments) {
   if (arguments.size() > 2) throw_syntax_error();
-  const std::vector<HotKeys::Estimate> estimates = session.get_port().get_hot_keys().get_estimates(
-      arguments.size() == 2 ? parse_count(arguments[1]) : kDefaultEntryCount,
-      MonotonicClock::now());
+  return arguments.size() == 2 ? parse_count(arguments[1]) : kDefaultEntryCount;
+}
+
+void execute_hotkeys(const PortCall& call, ReplyWriter& reply) {
+  const std::vector<HotKeys::Estimate> estimates = call.port.get_hot_keys().get_estimates(
+      parse_hot_key_count(call.arguments), MonotonicClock::now());
   reply.write_array_header(estimates.size());
   for (const HotKeys::Estimate& estimate : estimates) {
     reply.write_array_header(2);
     write_field(reply, estimate.key, std::llround(estimate.accesses_per_second));
   }
+}
+
+// Several copies may have served a key.
+resp::Reply merge_hot_keys(const MergeCall& call, ReplyParts&& parts) {
+  resp::Reply total = pair_elements(
+      merge_by_name(concatenate_elements(std::move(parts)).elements, add_nested_integers));
+  keep_highest(total, parse_hot_key_count(call.arguments),
+               [](const resp::Reply& estimate) { return estimate.elements[1].integer; });
+  return total;
+}
+
+// An endpoint passes SCRIPT FLUSH on after the shards have executed it.
+void forget_scripts(const PortCall& call, ReplyWriter& reply) {
+  call.port.get_known_scripts().clear();
+  reply.write_ok();
 }
 
 void reject_save(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
@@ -75,14 +96,14 @@ constexpr std::array kCommands{
                                          "pattern [pattern ...]"),
     make_session_row<execute_config_set>("config|set", -4, kClusterWide | kSkipSlowLog, 0,
                                          "parameter value [parameter value ...]"),
-    make_session_row<execute_config_resetstat>("config|resetstat", 2, kFlags, 0),
+    make_session_row<execute_on_port<execute_config_resetstat>>("config|resetstat", 2, kFlags, 0),
     make_session_row<reply_ok>("config|rewrite", 2, kFlags, 0),
     make_help_command("config|help", 0),
     make_session_row<reject_save>("save", 1, kFlags | kNoMulti, 0),
     make_session_row<reject_save>("bgsave", -1, kFlags, 0),
     make_session_row<reject_save>("bgrewriteaof", 1, kFlags, 0),
     make_session_row<reject_shutdown>("shutdown", -1, kFlags | kNoMulti, 0),
-    make_session_row<execute_hotkeys>("hotkeys", -1, kFlags, 0, "[count]"),
+    make_session_row<execute_on_port<execute_hotkeys>>("hotkeys", -1, kFlags, 0, "[count]"),
     make_keelkv_row("keelkv|status", 2, {}, kAllowUnconfirmed),
     make_keelkv_row("keelkv|init", 3, "shard-count", kAllowUnconfirmed),
     make_keelkv_row("keelkv|reshard", -3, "shard-count [CLOSE-SITE-ADDRESSES]"),
@@ -103,7 +124,15 @@ constexpr std::array kCommands{
     make_help_command("keelkv|help", 0),
 };
 
+constexpr NodeCommand kNodeCommands[] = {
+    {"config|resetstat", NodeCommand::Effect::kChanges, execute_config_resetstat},
+    {"hotkeys", NodeCommand::Effect::kLists, execute_hotkeys, merge_hot_keys},
+    {"script|flush", NodeCommand::Effect::kReads, forget_scripts},
+};
+
 }  // namespace
+
+std::span<const NodeCommand> get_administration_node_commands() { return kNodeCommands; }
 
 std::span<const CommandSpec> get_administration_commands() { return kCommands; }
 

@@ -1,6 +1,8 @@
-// This file implements the CLIENT command. As on a Redis node, it sees the connections of one port.
+// This file implements the CLIENT command. As on a Redis node, it sees the connections of one port,
+// except on an endpoint.
 #include <functional>
 
+#include "server/commands/node_commands.h"
 #include "server/commands/session_commands.h"
 #include "server/endpoint/client_ids.h"
 
@@ -16,12 +18,13 @@ constexpr std::size_t kMaxFilterCount = 32;
 struct Candidate {
   // The line has spaces only between its fields.
   std::string_view read_field(std::string_view name) {
-    if (line.empty()) line = session.describe(MonotonicClock::now());
+    if (line.empty()) line = session.describe(id, MonotonicClock::now());
     const std::size_t begin = line.find(fmt::format(" {}=", name)) + name.size() + 2;
     return std::string_view(line).substr(begin, line.find(' ', begin) - begin);
   }
 
   const ClientConnection& session;
+  std::uint64_t id = 0;  // The caller knows the session by this.
   std::string line = {};
 };
 
@@ -44,7 +47,7 @@ SessionFilter parse_id_filter(ArgumentReader& reader) {
   while (reader.has_next() && resp::parse_int64(reader.get_remaining().front())) {
     ids.insert(reader.read_integer());
   }
-  return [ids](Candidate& candidate) { return ids.contains(candidate.session.get_id()); };
+  return [ids](Candidate& candidate) { return ids.contains(candidate.id); };
 }
 
 SessionFilter parse_filter(std::string_view name, ArgumentReader& reader) {
@@ -86,7 +89,7 @@ SessionFilter parse_filter(std::string_view name, ArgumentReader& reader) {
 }
 
 // `skips_caller` is the default of the option SKIPME.
-std::vector<ClientConnection*> select_sessions(Session& caller, ArgumentReader reader,
+std::vector<ClientConnection*> select_sessions(const PortCall& call, ArgumentReader reader,
                                                bool skips_caller) {
   std::vector<SessionFilter> filters;
   while (reader.has_next()) {
@@ -100,41 +103,64 @@ std::vector<ClientConnection*> select_sessions(Session& caller, ArgumentReader r
   if (filters.size() > kMaxFilterCount)
     throw_error("ERR {} filters exceed the limit of {}", filters.size(), kMaxFilterCount);
   std::vector<ClientConnection*> sessions;
-  for (const auto& entry : caller.get_port().get_connections()) {
+  for (const auto& entry : call.port.get_connections()) {
     ClientConnection& session = *entry.second;
-    Candidate candidate{session};
+    Candidate candidate{session, call.get_client_id(session)};
     const auto accepts = [&](const SessionFilter& filter) { return filter(candidate); };
-    if ((!skips_caller || &session != &caller) && std::ranges::all_of(filters, accepts)) {
+    if ((!skips_caller || candidate.id != call.caller_id) &&
+        std::ranges::all_of(filters, accepts)) {
       sessions.push_back(&session);
     }
   }
   return sessions;
 }
 
-void execute_list(Session& session, Arguments arguments, ReplyWriter& reply) {
+void execute_list(const PortCall& call, ReplyWriter& reply) {
   const MonotonicTime now = MonotonicClock::now();
   std::string text;
-  for (const ClientConnection* selected : select_sessions(session, {arguments, 2}, false)) {
-    text += selected->describe(now) + '\n';
+  for (const ClientConnection* selected : select_sessions(call, {call.arguments, 2}, false)) {
+    text += selected->describe(call.get_client_id(*selected), now) + '\n';
   }
   reply.write_verbatim_string(text);
 }
 
-void execute_kill(Session& session, Arguments arguments, ReplyWriter& reply) {
-  const bool is_address_form = arguments.size() == 3;
+resp::Reply merge_lists(const MergeCall& /*call*/, ReplyParts&& parts) {
+  for (const resp::Reply& part : std::span(parts).subspan(1))
+    parts.front().text += get_verbatim_text(part);
+  return std::move(parts.front());
+}
+
+resp::Reply make_kill_reply(Arguments arguments, std::int64_t killed_count) {
+  if (arguments.size() > 3) return make_integer_reply(killed_count);
+  if (killed_count == 0) throw_error("ERR No such client");
+  return {.type = resp::ReplyType::kSimpleString, .text = "OK"};
+}
+
+void execute_kill(const PortCall& call, ReplyWriter& reply) {
+  const Arguments arguments = call.arguments;
   const std::array<std::string_view, 2> address_filter{"addr", arguments[2]};
   const std::vector<ClientConnection*> sessions =
-      is_address_form ? select_sessions(session, {address_filter, 0}, false)
-                      : select_sessions(session, {arguments, 2}, true);
-  if (is_address_form && sessions.empty()) throw_error("ERR No such client");
+      arguments.size() == 3 ? select_sessions(call, {address_filter, 0}, false)
+                            : select_sessions(call, {arguments, 2}, true);
   for (ClientConnection* selected : sessions) {
-    selected == &session ? selected->close_after_replies() : selected->close_or_abort();
+    if (call.get_client_id(*selected) != call.caller_id) {
+      selected->close_or_abort();
+    } else {
+      call.is_partial ? selected->close_after_input() : selected->close_after_replies();
+    }
   }
-  is_address_form ? reply.write_ok() : reply.write_integer(sessions.size());
+  call.is_partial ? reply.write_integer(sessions.size())
+                  : write_decoded_reply(make_kill_reply(arguments, std::ssize(sessions)), reply);
+}
+
+resp::Reply merge_kill_counts(const MergeCall& call, ReplyParts&& parts) {
+  const resp::Reply total = add_integers(parts);
+  return call.is_final ? make_kill_reply(call.arguments, total.integer) : total;
 }
 
 void execute_info(ClientConnection& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  reply.write_verbatim_string(session.describe(MonotonicClock::now()) + '\n');
+  reply.write_verbatim_string(session.describe(get_client_id(session), MonotonicClock::now()) +
+                              '\n');
 }
 
 void execute_id(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
@@ -176,9 +202,10 @@ void execute_reply(Session& session, Arguments arguments, ReplyWriter& reply) {
   }
 }
 
-void execute_unblock(Session& session, Arguments arguments, ReplyWriter& reply) {
-  ArgumentReader reader(arguments, 2);
-  ClientConnection* const target = session.get_port().find_connection(reader.read_integer());
+void execute_unblock(const PortCall& call, ReplyWriter& reply) {
+  ArgumentReader reader(call.arguments, 2);
+  ClientConnection* const target =
+      call.port.find_connection(reader.read_integer() - call.get_id_base());
   const bool sends_error = reader.accept_keyword("error");
   if (!sends_error) reader.accept_keyword("timeout");
   if (reader.has_next()) throw_error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
@@ -191,20 +218,20 @@ void execute_unblock(Session& session, Arguments arguments, ReplyWriter& reply) 
   reply.write_integer(is_blocked ? 1 : 0);
 }
 
-void execute_pause(Session& session, Arguments arguments, ReplyWriter& reply) {
+void execute_pause(const PortCall& call, ReplyWriter& reply) {
   constexpr std::int64_t kMaxPauseMilliseconds = std::chrono::years(1) / 1ms;
-  ArgumentReader reader(arguments, 2);
+  ArgumentReader reader(call.arguments, 2);
   const std::int64_t timeout_ms =
       parse_timeout_milliseconds(reader.read_next(), get_unix_milliseconds());
   const bool pauses_reads = !reader.accept_keyword("write");
   if (pauses_reads) reader.accept_keyword("all");
   if (reader.has_next()) throw_error("ERR CLIENT PAUSE mode must be WRITE or ALL");
-  session.get_port().pause_clients(std::min(timeout_ms, kMaxPauseMilliseconds) * 1ms, pauses_reads);
+  call.port.pause_clients(std::min(timeout_ms, kMaxPauseMilliseconds) * 1ms, pauses_reads);
   reply.write_ok();
 }
 
-void execute_unpause(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  session.get_port().resume_clients();
+void execute_unpause(const PortCall& call, ReplyWriter& reply) {
+  call.port.resume_clients();
   reply.write_ok();
 }
 
@@ -237,18 +264,31 @@ constexpr std::array kCommands{
                                    "capability [capability ...]"),
     make_session_row<execute_ignored_switch>("client|no-evict", 3, kOthers, kCategory, "ON | OFF"),
     make_session_row<execute_ignored_switch>("client|no-touch", 3, kOwn, kCategory, "ON | OFF"),
-    make_session_row<execute_list>("client|list", -2, kOthers, kCategory, "[filter value ...]"),
-    make_session_row<execute_kill>("client|kill", -3, kOthers, kCategory,
-                                   "address | filter value [filter value ...]"),
-    make_session_row<execute_unblock>("client|unblock", -3, kOthers, kCategory,
-                                      "id [TIMEOUT | ERROR]"),
-    make_session_row<execute_pause>("client|pause", -3, kOthers, kCategory,
-                                    "milliseconds [WRITE | ALL]"),
-    make_session_row<execute_unpause>("client|unpause", 2, kOthers, kCategory),
+    make_session_row<execute_on_port<execute_list>>("client|list", -2, kOthers, kCategory,
+                                                    "[filter value ...]"),
+    make_session_row<execute_on_port<execute_kill>>("client|kill", -3, kOthers, kCategory,
+                                                    "address | filter value [filter value ...]"),
+    make_session_row<execute_on_port<execute_unblock>>("client|unblock", -3, kOthers, kCategory,
+                                                       "id [TIMEOUT | ERROR]"),
+    make_session_row<execute_on_port<execute_pause>>("client|pause", -3, kOthers, kCategory,
+                                                     "milliseconds [WRITE | ALL]"),
+    make_session_row<execute_on_port<execute_unpause>>("client|unpause", 2, kOthers, kCategory),
     make_help_command("client|help", kCategory),
 };
 
+using enum NodeCommand::Effect;
+
+constexpr NodeCommand kNodeCommands[] = {
+    {"client|list", kLists, execute_list, merge_lists},
+    {"client|kill", kChanges, execute_kill, merge_kill_counts},
+    {"client|unblock", kChanges, execute_unblock, merge_counts},
+    {"client|pause", kChanges, execute_pause},
+    {"client|unpause", kChanges, execute_unpause},
+};
+
 }  // namespace
+
+std::span<const NodeCommand> get_client_node_commands() { return kNodeCommands; }
 
 void validate_client_attribute(std::string_view subject, std::string_view value) {
   if (std::ranges::any_of(value, [](char byte) { return byte < '!' || byte > '~'; })) {

@@ -1,4 +1,5 @@
 #include "commands/key_count.h"
+#include "commands/slot_statistics.h"
 #include "server/commands/session_commands.h"
 #include "server/topology_view.h"
 #include "store/keyspace_reader.h"
@@ -36,10 +37,6 @@ TopologyView make_initialized_view(const Session& session) {
   if (!port.get_topology().is_initialized && !port.is_endpoint())
     throw_error("{}", kUninitializedError);
   return make_view(session);
-}
-
-Slot parse_slot(std::string_view argument) {
-  return parse_integer_in_range(argument, 0, kSlotCount - 1, "ERR Invalid or out of range slot");
 }
 
 // A new shard is listed with one slot that it redirects. This returns that slot to its owner, and

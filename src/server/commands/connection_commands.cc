@@ -119,7 +119,7 @@ void execute_select(Session& /*session*/, Arguments arguments, ReplyWriter& repl
 
 void execute_time(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   auto elapsed = std::chrono::system_clock::now().time_since_epoch();
-  if (shard::Shard* shard = session.get_port().find_shard()) {
+  if (shard::Shard* shard = find_time_source(session.get_port())) {
     const bool is_busy_for_other_client =
         shard->is_offloaded() && session.get_request_state() != RequestState::kRunning;
     elapsed += is_busy_for_other_client ? (shard->read_unix_time() - get_unix_milliseconds()) * 1ms

@@ -1,11 +1,9 @@
 // This file implements INFO, ROLE, LASTSAVE and MEMORY STATS. They show only committed state, so
-// they need no gate and work during an outage.
+// they need no gate and work during an outage. On an endpoint they describe the cluster.
 #include "server/commands/info_commands.h"
 
-#include <sys/resource.h>
-
 #include "base/release.h"
-#include "io/process_memory.h"
+#include "server/commands/cluster_info.h"
 #include "server/commands/session_commands.h"
 
 namespace keelkv::server {
@@ -51,95 +49,112 @@ std::vector<const control::CopyAddress*> list_shown_replicas(const Session& sess
   return list_replicas(session.get_port());
 }
 
-ShardCopy::DataStatistics get_data_statistics(const ClientPort& port) {
-  return port.find_copy() == nullptr ? ShardCopy::DataStatistics()
-                                     : port.get_copy().get_committed_statistics();
-}
-
 std::string format_size(std::size_t bytes) {
   return fmt::format("{:.2f}M", static_cast<double>(bytes) / kMiB);
 }
 
-void add_server_fields(const Session& session, InfoText& info) {
+// Holds what the sections show.
+struct InfoSource {
+  InfoSource(const Session& caller, const InfoReport& figures) : session(caller), report(figures) {}
+
+  // Each site has one copy of the data, so this converts the memory of all nodes to that of one.
+  std::uint64_t divide_by_sites(std::uint64_t bytes) const {
+    return bytes / std::max<std::size_t>(report.sites.size(), 1);
+  }
+
+  const Session& session;
+  const InfoReport& report;
   ClientPort& port = session.get_port();
-  const NodeContext& node = port.get_node();
+  const CopyFigures data = report.sum_copies();
+  bool is_detailed = true;
+};
+
+bool is_standalone(const ClientPort& port) {
+  return port.get_endpoint_kind() == EndpointKind::kStandalone;
+}
+
+void add_server_fields(const InfoSource& source, InfoText& info) {
+  const NodeContext& node = source.port.get_node();
   const Duration uptime = MonotonicClock::now() - node.start_time;
   info.add_field("redis_version", kRedisVersion);
   info.add_field("server_name", "keelkv");
   info.add_field("keelkv_version", get_release());
-  info.add_field("redis_mode", "cluster");
-  info.add_field("server_mode", "cluster");
+  for (const std::string_view name : {"redis_mode", "server_mode"})
+    info.add_field(name, is_standalone(source.port) ? "standalone" : "cluster");
   info.add_field("os", "Linux");
   info.add_field("arch_bits", 64);
   info.add_field("multiplexing_api", "epoll");
   info.add_field("process_id", getpid());
   info.add_field("run_id", node.run_id);
-  info.add_field("tcp_port", session.get_copy_address().port);
+  info.add_field("tcp_port", source.session.get_copy_address().port);
   info.add_field("server_time_usec", std::chrono::system_clock::now().time_since_epoch() / 1us);
   info.add_field("uptime_in_seconds", uptime / 1s);
   info.add_field("uptime_in_days", uptime / 24h);
   info.add_field("availability_zone", node.self.site);
   info.add_field("node_name", node.self.name);
-  info.add_field("worker_index", port.get_worker().get_index());
+  info.add_field("worker_index", source.port.get_worker().get_index());
 }
 
-void add_client_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  info.add_field("connected_clients", port.get_connections().size());
-  info.add_field("maxclients", port.get_node().configuration.server.max_clients);
-  // The primary's own registry already has the commands that its gateway has forwarded.
-  const std::size_t forwarded_count =
-      port.get_role() == shard::Role::kPrimary
-          ? 0
-          : std::ranges::count_if(port.get_connections(), [](const auto& entry) {
-              return entry.second->is_blocked_on_primary();
-            });
-  info.add_field("blocked_clients", forwarded_count +
-                                        port.get_blocked_commands().get_command_count() +
-                                        port.count_paused_clients());
-  info.add_field("total_blocking_keys", port.get_blocked_commands().count_keys());
-  info.add_field("total_blocking_keys_on_nokey",
-                 port.get_blocked_commands().count_keys(BlockingRegistry::Kind::kStreamGroup));
-  info.add_field("total_watched_keys", port.get_watches().count_keys());
-  info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_lent_count());
-  info.add_field("tracking_clients", port.get_tracking().get_tracker_count());
-  info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());
+// The primary's own registry already has the commands that its gateway has forwarded.
+std::size_t count_clients_blocked_elsewhere(const ClientPort& port) {
+  if (port.is_endpoint() || port.get_role() == shard::Role::kPrimary) return 0;
+  return std::ranges::count_if(port.get_connections(), [](const auto& entry) {
+    return entry.second->is_blocked_on_primary();
+  });
 }
 
-void add_memory_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  const ShardCopy::DataStatistics statistics = get_data_statistics(port);
-  info.add_field("used_memory", statistics.memory_bytes);
-  info.add_field("used_memory_human", format_size(statistics.memory_bytes));
-  const store::DatabaseStatistics& data = statistics.database;
+void add_client_fields(const InfoSource& source, InfoText& info) {
+  const PortFigures& ports = source.report.ports;
+  info.add_field("connected_clients", ports.connection_count);
+  info.add_field("maxclients", source.report.nodes.max_client_count);
+  info.add_field("blocked_clients",
+                 ports.blocked_count + count_clients_blocked_elsewhere(source.port));
+  if (source.is_detailed) {
+    info.add_field("total_blocking_keys", ports.blocking_key_count);
+    info.add_field("total_blocking_keys_on_nokey", ports.group_blocking_key_count);
+    info.add_field("total_watched_keys", ports.watched_key_count);
+  }
+  info.add_field("worker_lent_connections",
+                 source.port.get_worker().get_exchange().get_lent_count());
+  info.add_field("tracking_clients", ports.tracker_count);
+  info.add_field("pubsub_clients", ports.subscriber_count);
+}
+
+void add_memory_fields(const InfoSource& source, InfoText& info) {
+  const CopyFigures& data = source.data;
+  const NodeFigures& nodes = source.report.nodes;
+  info.add_field("used_memory", data.memory_bytes);
+  info.add_field("used_memory_human", format_size(data.memory_bytes));
   info.add_field("used_memory_logical",
-                 statistics.memory_bytes - data.compressed_bytes + data.compressed_logical_bytes);
+                 data.memory_bytes - data.compressed_bytes + data.compressed_logical_bytes);
   info.add_field("compressed_keys", data.compressed_key_count);
   info.add_field("compressed_bytes", data.compressed_bytes);
   info.add_field("compressed_logical_bytes", data.compressed_logical_bytes);
   info.add_field("decompressions", data.decompression_count);
-  info.add_field("used_memory_rss", io::read_resident_bytes());
-  info.add_field("allocator_frag_bytes", port.get_node().fragmented_bytes.load());
-  info.add_field("active_defrag_running", port.get_node().defragmenting_worker_count > 0 ? 1 : 0);
-  info.add_field("idempotency_tokens", statistics.database.token_count);
-  info.add_field("used_memory_idempotency_tokens", statistics.database.token_bytes);
-  info.add_field("used_memory_lua", port.get_script_statistics().heap_bytes);
-  info.add_field("number_of_cached_scripts", port.get_script_statistics().script_count);
-  info.add_field("maxmemory", port.get_settings().max_memory_bytes);
-  info.add_field("maxmemory_human", format_size(port.get_settings().max_memory_bytes));
+  info.add_field("used_memory_rss", source.divide_by_sites(nodes.resident_bytes));
+  info.add_field("allocator_frag_bytes", source.divide_by_sites(nodes.fragmented_bytes));
+  info.add_field("active_defrag_running", nodes.defragmenting_worker_count > 0 ? 1 : 0);
+  info.add_field("idempotency_tokens", data.token_count);
+  info.add_field("used_memory_idempotency_tokens", data.token_bytes);
+  info.add_field("used_memory_lua", data.script_bytes);
+  info.add_field("number_of_cached_scripts", data.script_count);
+  info.add_field("maxmemory", source.divide_by_sites(nodes.max_memory_bytes));
+  info.add_field("maxmemory_human", format_size(source.divide_by_sites(nodes.max_memory_bytes)));
   info.add_field("maxmemory_policy", "noeviction");
   info.add_field("mem_allocator", KEELKV_USE_JEMALLOC ? "jemalloc" : "libc");
-  info.add_field("lazyfree_pending_objects", statistics.database.pending_free_count);
+  info.add_field("lazyfree_pending_objects", data.pending_free_count);
 }
 
-void add_persistence_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
+void add_persistence_fields(const InfoSource& source, InfoText& info) {
   // ioredis would withhold all commands from a port that is loading, although it redirects them.
   info.add_field("loading", 0);
   info.add_field("aof_enabled", 1);
   info.add_field("rdb_bgsave_in_progress", 0);
   info.add_field("aof_rewrite_in_progress", 0);
-  if (ShardCopy* copy = port.find_copy()) {
+  if (source.port.is_endpoint()) {
+    // Like LASTSAVE, this says that every acknowledged write is on disk.
+    info.add_field("rdb_last_save_time", get_unix_milliseconds() / 1000);
+  } else if (ShardCopy* copy = source.port.find_copy()) {
     const control::CopyStatus status = copy->get_status();
     info.add_field("rdb_last_save_time", status.snapshot_time / 1000);
     info.add_field("snapshot_lsn", status.snapshot_lsn);
@@ -148,44 +163,35 @@ void add_persistence_fields(const Session& session, InfoText& info) {
   }
 }
 
-void add_statistics_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  const PortStatistics& statistics = port.get_statistics();
-  const store::DatabaseStatistics database = get_data_statistics(port).database;
-  const auto count_names = [&port](SubscriptionKind kind) {
-    return port.get_subscriptions().get_subscribers(kind).size();
-  };
-  info.add_field("total_connections_received", statistics.accepted_connection_count);
-  info.add_field("total_commands_processed", statistics.command_count);
-  info.add_field("instantaneous_ops_per_sec", port.get_commands_per_second());
-  info.add_field("total_net_input_bytes", statistics.input_bytes);
-  info.add_field("total_net_output_bytes", statistics.output_bytes);
-  info.add_field("rejected_connections", statistics.rejected_connection_count);
-  info.add_field("expired_keys",
-                 database.expired_key_count -
-                     std::min(database.expired_key_count, statistics.expired_key_count_at_reset));
-  info.add_field("expired_fields",
-                 database.expired_field_count - std::min(database.expired_field_count,
-                                                         statistics.expired_field_count_at_reset));
+void add_statistics_fields(const InfoSource& source, InfoText& info) {
+  const PortFigures& ports = source.report.ports;
+  info.add_field("total_connections_received", ports.accepted_connection_count);
+  info.add_field("total_commands_processed", ports.command_count);
+  info.add_field("instantaneous_ops_per_sec", ports.commands_per_second);
+  info.add_field("total_net_input_bytes", ports.input_bytes);
+  info.add_field("total_net_output_bytes", ports.output_bytes);
+  info.add_field("rejected_connections", ports.rejected_connection_count);
+  info.add_field("expired_keys", source.data.expired_key_count);
+  info.add_field("expired_fields", source.data.expired_field_count);
   info.add_field("evicted_keys", 0);
-  info.add_field("keyspace_hits", statistics.read_key_count - statistics.missing_key_count);
-  info.add_field("keyspace_misses", statistics.missing_key_count);
-  info.add_field("pubsub_channels", count_names(SubscriptionKind::kChannel));
-  info.add_field("pubsub_patterns", count_names(SubscriptionKind::kPattern));
-  info.add_field("pubsubshard_channels", count_names(SubscriptionKind::kShardChannel));
-  info.add_field("tracking_total_items", port.get_tracking().get_item_count());
-  info.add_field("total_error_replies", statistics.error_count);
+  info.add_field("keyspace_hits", ports.hit_count);
+  info.add_field("keyspace_misses", ports.miss_count);
+  info.add_field("pubsub_channels", ports.channel_count);
+  info.add_field("pubsub_patterns", ports.pattern_count);
+  info.add_field("pubsubshard_channels", ports.shard_channel_count);
+  info.add_field("tracking_total_items", ports.tracked_item_count);
+  info.add_field("total_error_replies", ports.error_count);
   info.add_field("client_output_buffer_limit_disconnections",
-                 statistics.buffer_limit_disconnection_count);
-  info.add_field("acl_access_denied_auth", statistics.authentication_failure_count);
-  info.add_field("replayed_idempotency_tokens", statistics.replayed_token_count);
-  info.add_field("offloaded_requests", statistics.offloaded_request_count);
-  info.add_field("stopped_requests", statistics.stopped_request_count);
+                 ports.buffer_limit_disconnection_count);
+  info.add_field("acl_access_denied_auth", ports.authentication_failure_count);
+  info.add_field("replayed_idempotency_tokens", ports.replayed_token_count);
+  info.add_field("offloaded_requests", ports.offloaded_request_count);
+  info.add_field("stopped_requests", ports.stopped_request_count);
 }
 
-void add_replication_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  const bool is_replica = is_shown_as_replica(session);
+void add_replication_fields(const InfoSource& source, InfoText& info) {
+  const ClientPort& port = source.port;
+  const bool is_replica = is_shown_as_replica(source.session);
   info.add_field("role", is_replica ? "slave" : "master");
   if (is_replica) {
     info.add_field("master_host", get_primary(port).host);
@@ -196,28 +202,23 @@ void add_replication_fields(const Session& session, InfoText& info) {
     info.add_field("slave_repl_offset", get_commit_lsn(port));
     info.add_field("slave_read_only", 1);
   }
-  info.add_field("connected_slaves", is_replica ? 0 : list_shown_replicas(session).size());
-  info.add_field("master_repl_offset", get_commit_lsn(port));
+  info.add_field("connected_slaves", is_replica ? 0 : list_shown_replicas(source.session).size());
+  info.add_field("master_repl_offset", source.data.commit_lsn);
 }
 
-void add_cpu_fields(const Session& /*session*/, InfoText& info) {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  const auto format_time = [](timeval time) {
-    return fmt::format("{}.{:06}", time.tv_sec, time.tv_usec);
+void add_cpu_fields(const InfoSource& source, InfoText& info) {
+  const auto format_time = [](std::uint64_t microseconds) {
+    return fmt::format("{}.{:06}", microseconds / 1'000'000, microseconds % 1'000'000);
   };
-  info.add_field("used_cpu_sys", format_time(usage.ru_stime));
-  info.add_field("used_cpu_user", format_time(usage.ru_utime));
+  info.add_field("used_cpu_sys", format_time(source.report.nodes.system_microseconds));
+  info.add_field("used_cpu_user", format_time(source.report.nodes.user_microseconds));
 }
 
-void add_command_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  for (const CommandSpec& spec : port.get_node().commands.get_commands()) {
-    const CommandStatistics& command = port.get_statistics().commands[spec.index];
-    if (command.call_count == 0 && command.rejected_count == 0) continue;
-    const double microseconds = 1000 * to_milliseconds(command.total_duration);
+void add_command_fields(const InfoSource& source, InfoText& info) {
+  for (const auto& [name, command] : source.report.commands) {
+    const double microseconds = command.nanoseconds / 1000.0;
     info.add_field(
-        fmt::format("cmdstat_{}", spec.name.substr(0, spec.name.find(':'))),
+        "cmdstat_" + name.substr(0, name.find(':')),
         fmt::format("calls={},usec={:.0f},usec_per_call={:.2f},rejected_calls={},failed_calls={}",
                     command.call_count, microseconds,
                     microseconds / std::max<std::uint64_t>(command.call_count, 1),
@@ -225,54 +226,63 @@ void add_command_fields(const Session& session, InfoText& info) {
   }
 }
 
-void add_error_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  for (const auto& [code, count] : port.get_statistics().error_counts) {
+void add_error_fields(const InfoSource& source, InfoText& info) {
+  for (const auto& [code, count] : source.report.error_counts) {
     info.add_field("errorstat_" + code, fmt::format("count={}", count));
   }
 }
 
-void add_cluster_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  info.add_field("cluster_enabled", 1);
-  if (const shard::Shard* shard = port.find_shard()) {
+void add_cluster_fields(const InfoSource& source, InfoText& info) {
+  info.add_field("cluster_enabled", is_standalone(source.port) ? 0 : 1);
+  if (source.port.is_endpoint()) {
+    info.add_field("data_nodes", source.port.get_topology().data_nodes.size());
+    info.add_field("reporting_data_nodes", source.report.nodes.node_count);
+  } else if (const shard::Shard* shard = source.port.find_shard()) {
     info.add_field("shard_id", shard->get_id());
     info.add_field("shard_epoch", shard->get_epoch());
   }
 }
 
-void add_keyspace_fields(const Session& session, InfoText& info) {
-  ClientPort& port = session.get_port();
-  const store::DatabaseStatistics database = get_data_statistics(port).database;
-  if (database.key_count == 0) return;
-  info.add_field("db0", fmt::format("keys={},expires={},avg_ttl=0,keys_with_volatile_items={}",
-                                    database.key_count, database.key_with_deadline_count,
-                                    database.key_with_field_deadline_count));
+void add_keyspace_fields(const InfoSource& source, InfoText& info) {
+  const CopyFigures& data = source.data;
+  if (data.key_count == 0) return;
+  info.add_field(
+      "db0", fmt::format("keys={},expires={},avg_ttl=0,keys_with_volatile_items={}", data.key_count,
+                         data.key_with_deadline_count, data.key_with_field_deadline_count));
 }
+
+// Says what a section needs of an InfoReport, if the client names it.
+enum class Detail : std::uint8_t { kNone, kBasic, kAll };
 
 struct Section {
   std::string_view keyword;
   std::string_view title;
-  void (*add_fields)(const Session&, InfoText&);
+  void (*add_fields)(const InfoSource&, InfoText&);
+  Detail detail = Detail::kBasic;
   bool is_default = true;
 };
 
 constexpr std::array kSections{
-    Section{"server", "Server", add_server_fields},
-    Section{"clients", "Clients", add_client_fields},
+    Section{"server", "Server", add_server_fields, Detail::kNone},
+    Section{"clients", "Clients", add_client_fields, Detail::kAll},
     Section{"memory", "Memory", add_memory_fields},
-    Section{"persistence", "Persistence", add_persistence_fields},
+    Section{"persistence", "Persistence", add_persistence_fields, Detail::kNone},
     Section{"stats", "Stats", add_statistics_fields},
     Section{"replication", "Replication", add_replication_fields},
     Section{"cpu", "CPU", add_cpu_fields},
-    Section{"commandstats", "Commandstats", add_command_fields, false},
+    Section{"commandstats", "Commandstats", add_command_fields, Detail::kAll, false},
     Section{"errorstats", "Errorstats", add_error_fields},
     Section{"cluster", "Cluster", add_cluster_fields},
     Section{"keyspace", "Keyspace", add_keyspace_fields},
 };
 
-void execute_info(Session& session, Arguments arguments, ReplyWriter& reply) {
-  InfoText info;
+struct Selection {
+  std::vector<const Section*> sections;
+  Detail detail = Detail::kNone;
+};
+
+Selection select_sections(Arguments arguments) {
+  Selection selection;
   for (const Section& section : kSections) {
     const auto selects_section = [&section](std::string_view argument) {
       return is_keyword(argument, section.keyword) || is_keyword(argument, "all") ||
@@ -281,11 +291,41 @@ void execute_info(Session& session, Arguments arguments, ReplyWriter& reply) {
     };
     if (arguments.size() == 1 ? section.is_default
                               : std::ranges::any_of(arguments.subspan(1), selects_section)) {
-      info.add_section(section.title);
-      section.add_fields(session, info);
+      selection.sections.push_back(&section);
+      selection.detail =
+          arguments.size() == 1 ? Detail::kBasic : std::max(selection.detail, section.detail);
     }
   }
-  reply.write_verbatim_string(info.get_text());
+  return selection;
+}
+
+// Passes the report of the port, or on an endpoint that of the cluster, to `write_reply`.
+void reply_with_report(Session& session, Detail detail, ReplyWriter& reply,
+                       ReportWriter write_reply) {
+  InfoReport report;
+  if (detail != Detail::kNone) {
+    if (session.get_port().is_endpoint())
+      return request_cluster_report(session, detail == Detail::kAll, std::move(write_reply));
+    report.add_port(session.get_port(), /*is_detailed=*/true);
+    report.add_node(session.get_port());
+  }
+  write_reply(session, report, reply);
+}
+
+void execute_info(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const Selection selection = select_sections(arguments);
+  reply_with_report(session, selection.detail, reply,
+                    [selection](Session& caller, const InfoReport& report, ReplyWriter& writer) {
+                      InfoSource source(caller, report);
+                      source.is_detailed =
+                          selection.detail == Detail::kAll || !source.port.is_endpoint();
+                      InfoText info;
+                      for (const Section* section : selection.sections) {
+                        info.add_section(section->title);
+                        section->add_fields(source, info);
+                      }
+                      writer.write_verbatim_string(info.get_text());
+                    });
 }
 
 void execute_role(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
@@ -315,20 +355,24 @@ void execute_lastsave(Session& /*session*/, Arguments /*arguments*/, ReplyWriter
   reply.write_integer(get_unix_milliseconds() / 1000);
 }
 
-void execute_memory_stats(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  const ShardCopy::DataStatistics data = get_data_statistics(session.get_port());
-  const std::size_t script_bytes = session.get_port().get_script_statistics().heap_bytes;
+void write_memory_stats(Session& session, const InfoReport& report, ReplyWriter& reply) {
+  const InfoSource source(session, report);
+  const CopyFigures& data = source.data;
   const std::size_t dataset_bytes =
-      data.memory_bytes - std::min(data.memory_bytes, data.database.token_bytes);
+      data.memory_bytes - std::min(data.memory_bytes, data.token_bytes);
   reply.write_map_header(7);
-  write_field(reply, "total.allocated", data.memory_bytes + script_bytes);
-  write_field(reply, "lua.caches", script_bytes);
-  write_field(reply, "overhead.total", data.memory_bytes + script_bytes - dataset_bytes);
-  write_field(reply, "keys.count", data.database.key_count);
+  write_field(reply, "total.allocated", data.memory_bytes + data.script_bytes);
+  write_field(reply, "lua.caches", data.script_bytes);
+  write_field(reply, "overhead.total", data.memory_bytes + data.script_bytes - dataset_bytes);
+  write_field(reply, "keys.count", data.key_count);
   write_field(reply, "keys.bytes-per-key",
-              data.database.key_count == 0 ? 0 : dataset_bytes / data.database.key_count);
+              data.key_count == 0 ? 0 : dataset_bytes / data.key_count);
   write_field(reply, "dataset.bytes", dataset_bytes);
-  write_field(reply, "allocator.resident", io::read_resident_bytes());
+  write_field(reply, "allocator.resident", source.divide_by_sites(report.nodes.resident_bytes));
+}
+
+void execute_memory_stats(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply_with_report(session, Detail::kBasic, reply, write_memory_stats);
 }
 
 constexpr std::array kCommands{
@@ -345,6 +389,14 @@ bool is_shown_as_replica(const Session& session) {
   const ClientPort& port = session.get_port();
   return session.get_view() == control::kDirectView && port.find_copy() != nullptr &&
          port.get_role() != shard::Role::kPrimary;
+}
+
+shard::Shard* find_time_source(const ClientPort& port) {
+  if (!port.is_endpoint()) return port.find_shard();
+  for (const auto& [port_index, other_port] : port.get_worker().get_ports()) {
+    if (other_port->get_role() != shard::Role::kLoading) return other_port->find_shard();
+  }
+  return nullptr;
 }
 
 std::vector<const control::CopyAddress*> list_replicas(const ClientPort& port) {

@@ -13,6 +13,9 @@ inline constexpr std::string_view kRedisVersion = "7.2.4";
 // A port without a copy appears as a primary without slots, and a gateway as a primary.
 bool is_shown_as_replica(const Session& session);
 
+// Returns the copy whose time TIME shows: that of the port, or for an endpoint any on its worker.
+shard::Shard* find_time_source(const ClientPort& port);
+
 // Returns the other copies of the port's shard that are serving.
 std::vector<const control::CopyAddress*> list_replicas(const ClientPort& port);
 

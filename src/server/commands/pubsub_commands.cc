@@ -1,4 +1,5 @@
 #include "base/glob.h"
+#include "server/commands/node_commands.h"
 #include "server/commands/session_commands.h"
 #include "server/endpoint/routed_session.h"
 
@@ -63,35 +64,69 @@ void execute_publish(Session& session, Arguments arguments, ReplyWriter& reply) 
   reply.write_integer(port.get_subscriptions().count_receivers(kScope, arguments[1]));
 }
 
-const SubscriptionRegistry::SubscribersByName& get_subscribers(const Session& session,
-                                                               SubscriptionKind kind) {
-  return session.get_port().get_subscriptions().get_subscribers(kind);
-}
-
 template <SubscriptionKind kKind>
-void execute_pubsub_channels(Session& session, Arguments arguments, ReplyWriter& reply) {
+void execute_pubsub_channels(const PortCall& call, ReplyWriter& reply) {
+  const Arguments arguments = call.arguments;
   if (arguments.size() > 3) throw_syntax_error();
   check_patterns(arguments.subspan(2));
   std::vector<std::string_view> channels;
-  for (const auto& [channel, subscribers] : get_subscribers(session, kKind)) {
+  for (const auto& [channel, subscribers] : call.port.get_subscriptions().get_subscribers(kKind)) {
     if (arguments.size() == 2 || match_glob(arguments[2], channel)) channels.push_back(channel);
   }
   reply.write_bulk_string_array(channels);
 }
 
+resp::Reply merge_names(const MergeCall& /*call*/, ReplyParts&& parts) {
+  resp::Reply total = concatenate_elements(std::move(parts));
+  std::vector<resp::Reply>& names = total.elements;
+  std::ranges::sort(names, {}, &resp::Reply::text);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  return total;
+}
+
 template <SubscriptionKind kKind>
-void execute_pubsub_numsub(Session& session, Arguments arguments, ReplyWriter& reply) {
-  const SubscriptionRegistry::SubscribersByName& subscribers = get_subscribers(session, kKind);
-  reply.write_array_header(2 * (arguments.size() - 2));
-  for (const std::string_view channel : arguments.subspan(2)) {
+void execute_pubsub_numsub(const PortCall& call, ReplyWriter& reply) {
+  const auto& subscribers = call.port.get_subscriptions().get_subscribers(kKind);
+  const Arguments channels =
+      call.is_partial && subscribers.empty() ? Arguments() : call.arguments.subspan(2);
+  reply.write_array_header(2 * channels.size());
+  for (const std::string_view channel : channels) {
     const auto entry = subscribers.find(channel);
     write_field(reply, channel, entry == subscribers.end() ? 0 : entry->second.size());
   }
 }
 
-void execute_pubsub_numpat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  reply.write_integer(get_subscribers(session, kPattern).size());
+// The part of a port without subscribers is empty.
+resp::Reply merge_subscriber_counts(const MergeCall& call, ReplyParts&& parts) {
+  resp::Reply total{.type = resp::ReplyType::kArray};
+  for (const std::string_view channel : call.arguments.subspan(2)) {
+    total.elements.push_back({.type = resp::ReplyType::kBulkString, .text = std::string(channel)});
+    total.elements.push_back(make_integer_reply(0));
+  }
+  for (const resp::Reply& part : parts) add_nested_integers(total, part);
+  return total;
 }
+
+// Several ports may have the same pattern, so a part lists them.
+void execute_pubsub_numpat(const PortCall& call, ReplyWriter& reply) {
+  if (call.is_partial) return execute_pubsub_channels<kPattern>(call, reply);
+  reply.write_integer(call.port.get_subscriptions().get_subscribers(kPattern).size());
+}
+
+resp::Reply merge_patterns(const MergeCall& call, ReplyParts&& parts) {
+  const resp::Reply total = merge_names(call, std::move(parts));
+  return call.is_final ? make_integer_reply(std::ssize(total.elements)) : total;
+}
+
+using enum NodeCommand::Effect;
+
+constexpr NodeCommand kNodeCommands[] = {
+    {"pubsub|channels", kLists, execute_pubsub_channels<kChannel>, merge_names},
+    {"pubsub|shardchannels", kLists, execute_pubsub_channels<kShardChannel>, merge_names},
+    {"pubsub|numsub", kReads, execute_pubsub_numsub<kChannel>, merge_subscriber_counts},
+    {"pubsub|shardnumsub", kReads, execute_pubsub_numsub<kShardChannel>, merge_subscriber_counts},
+    {"pubsub|numpat", kLists, execute_pubsub_numpat, merge_patterns},
+};
 
 constexpr std::uint32_t kQuery = kPubSub | kAnyRole;
 constexpr std::uint32_t kSubscription = kQuery | kNoScript | kAllowSubscribed | kIgnoresReplyMode;
@@ -114,19 +149,21 @@ constexpr std::array kCommands{
         "publish", 3, kQuery | kPublishes | kFast, 0, "channel message"),
     make_session_row<execute_publish<MessageScope::kShard>>(
         "spublish", 3, kQuery | kPublishes | kFast | kChannelKeys, 0, "channel message", kOneKey),
-    make_session_row<execute_pubsub_channels<kChannel>>("pubsub|channels", -2, kQuery, 0,
-                                                        "[pattern]"),
-    make_session_row<execute_pubsub_channels<kShardChannel>>("pubsub|shardchannels", -2, kQuery, 0,
-                                                             "[pattern]"),
-    make_session_row<execute_pubsub_numsub<kChannel>>("pubsub|numsub", -2, kQuery, 0,
-                                                      "[channel ...]"),
-    make_session_row<execute_pubsub_numsub<kShardChannel>>("pubsub|shardnumsub", -2, kQuery, 0,
-                                                           "[channel ...]"),
-    make_session_row<execute_pubsub_numpat>("pubsub|numpat", 2, kQuery, 0),
+    make_session_row<execute_on_port<execute_pubsub_channels<kChannel>>>("pubsub|channels", -2,
+                                                                         kQuery, 0, "[pattern]"),
+    make_session_row<execute_on_port<execute_pubsub_channels<kShardChannel>>>(
+        "pubsub|shardchannels", -2, kQuery, 0, "[pattern]"),
+    make_session_row<execute_on_port<execute_pubsub_numsub<kChannel>>>("pubsub|numsub", -2, kQuery,
+                                                                       0, "[channel ...]"),
+    make_session_row<execute_on_port<execute_pubsub_numsub<kShardChannel>>>(
+        "pubsub|shardnumsub", -2, kQuery, 0, "[channel ...]"),
+    make_session_row<execute_on_port<execute_pubsub_numpat>>("pubsub|numpat", 2, kQuery, 0),
     make_help_command("pubsub|help", 0),
 };
 
 }  // namespace
+
+std::span<const NodeCommand> get_pubsub_node_commands() { return kNodeCommands; }
 
 std::span<const CommandSpec> get_pubsub_commands() { return kCommands; }
 

@@ -6,6 +6,7 @@
 #include "commands/key_count.h"
 #include "commands/scan.h"
 #include "commands/slot_scope.h"
+#include "commands/slot_statistics.h"
 #include "server/commands/session_commands.h"
 #include "store/keyspace_reader.h"
 #include "store/types/key_hash.h"
@@ -19,11 +20,6 @@ SlotSet get_served_slots(const CommandContext& context) {
   return query_port(context, [](const ClientPort& port) {
     return port.find_shard()->get_slot_ownership().get_served_slots();
   });
-}
-
-Slot read_slot(ArgumentReader& reader) {
-  return parse_integer_in_range(reader.read_next(), 0, kSlotCount - 1,
-                                "ERR Invalid or out of range slot");
 }
 
 // A cursor is "fingerprint-{tag}-position". Its tag routes it like a key. The position is valid
@@ -59,7 +55,7 @@ void execute_clusterscan(CommandContext& context) {
   std::vector<std::string_view> scan_arguments;
   for (ArgumentReader reader(context.arguments, 2); reader.has_next();) {
     if (reader.accept_keyword("slot", 1)) {
-      selected_slot = read_slot(reader);
+      selected_slot = parse_slot(reader.read_next());
     } else {
       scan_arguments.insert(scan_arguments.end(), {reader.read_next(), reader.read_next()});
     }
@@ -101,45 +97,18 @@ void find_cursor_key(Arguments arguments, KeyIndexes& indexes) {
 
 // Valkey reports further metrics only if cluster-slot-stats-enabled is set.
 void execute_slot_stats(CommandContext& context) {
-  ArgumentReader reader(context.arguments, 2);
-  SlotRange range{0, kSlotCount - 1};
-  std::size_t max_count = kSlotCount;
-  std::optional<bool> is_descending;
-  if (reader.accept_keyword("slotsrange", 2)) {
-    range = {read_slot(reader), read_slot(reader)};
-    if (range.first > range.last)
-      throw_error("ERR Start slot number {} is greater than end slot number {}", range.first,
-                  range.last);
-    reader.expect_end();
-  } else if (reader.accept_keyword("orderby", 1)) {
-    if (!reader.accept_keyword("key-count"))
-      throw_error("ERR Unrecognized sort metric for ORDERBY.");
-    constexpr std::size_t kDefaultCount = 16;
-    max_count = kDefaultCount;
-    for (is_descending = true; reader.has_next();) {
-      if (reader.accept_keyword("limit", 1)) {
-        max_count = parse_integer_in_range(reader.read_next(), 1, kSlotCount);
-      } else if (is_descending = reader.accept_keyword("desc");
-                 !*is_descending && !reader.accept_keyword("asc")) {
-        throw_syntax_error();
-      }
-    }
-  } else {
-    throw_syntax_error();
-  }
-
+  const SlotSelection selection = parse_slot_selection(context.arguments);
+  const SlotRange range = selection.range;
   const SlotSet served_slots =
       context.scope != nullptr ? make_slot_set(context.scope->ranges) : get_served_slots(context);
   std::vector<std::pair<Slot, std::int64_t>> counts;
   for (Slot slot = range.first; slot <= range.last && !context.transaction.must_wait(); ++slot) {
     if (served_slots[slot]) counts.emplace_back(slot, count_live_keys(context, slot));
   }
-  if (is_descending) {
-    std::ranges::stable_sort(counts, {}, [&](const auto& count) {
-      return *is_descending ? -count.second : count.second;
-    });
-  }
-  counts.resize(std::min(counts.size(), max_count));
+  std::ranges::sort(counts, std::greater(), [&](const auto& count) {
+    return selection.get_rank(count.first, count.second);
+  });
+  counts.resize(std::min(counts.size(), selection.max_count));
   context.reply.write_array_header(counts.size());
   for (const auto& [slot, key_count] : counts) {
     context.reply.write_array_header(2);

@@ -408,7 +408,7 @@ void ClientConnection::disconnect_at_limit() {
   phase_ >= Phase::kClosing ? abort() : close_or_abort();
 }
 
-std::string ClientConnection::describe(MonotonicTime now) const {
+std::string ClientConnection::describe(std::uint64_t client_id, MonotonicTime now) const {
   const ClientInfo& info = get_info();
   const CommandQueue* const queue = find_command_queue();
   const WatchSet& watches = get_executor().get_environment().get_watches();
@@ -435,7 +435,7 @@ std::string ClientConnection::describe(MonotonicTime now) const {
       "ssub={} "
       "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir={} resp={} "
       "lib-name={} lib-ver={}",
-      get_id(), info.address, get_port_executor().get_self().host, get_copy_address().port,
+      client_id, info.address, get_port_executor().get_self().host, get_copy_address().port,
       info.name, (now - info.created_at) / 1s, (now - get_last_request_time()) / 1s,
       flags.empty() ? "N" : flags, info.has_redirect_capability ? "r" : "",
       get_subscriptions(SubscriptionKind::kChannel).size(),

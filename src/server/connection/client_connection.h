@@ -92,7 +92,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   ClientLibrary get_library() const { return get_client_library(get_info().library_name); }
   bool is_monitor() const { return get_port_executor().get_recorder().has_monitor(get_id()); }
   // Returns one line of CLIENT LIST, without its line ending.
-  std::string describe(MonotonicTime now) const;
+  std::string describe(std::uint64_t client_id, MonotonicTime now) const;
   // Returns to the state of a new connection.
   void reset();
   // Adds output that no request has asked for, or disconnects a client that has too much of it.
@@ -201,7 +201,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   std::optional<std::string> check_write_requirements(const commands::CommandSpec& spec);
   // Stops a request that covers the whole shard if the client may have missed a change of its
   // slots, before or after the request's arrival.
-  std::optional<Dispatch> check_moves(const ClientRequest& request);
+  std::optional<Dispatch> check_moves(ClientRequest& request);
   // A request that needs no confirmation of leadership must wait for another machine to show that
   // the lease on the users holds, and is refused if none does.
   std::optional<Dispatch> check_lease(const ClientRequest& request);
@@ -211,6 +211,12 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   // Returns the MOVED to the port's successor.
   [[gnu::cold]] Failure make_successor_redirection();
   [[gnu::cold]] void handle_error_reply(const Failure* failure, std::size_t reply_begin);
+
+  // --- endpoint/cluster_dispatch.cc ---
+
+  // These return nothing if the request goes on like any other.
+  std::optional<Dispatch> dispatch_cluster_command(ClientRequest& request);
+  std::optional<Dispatch> prepare_scripts(const ClientRequest& request);
 
   // --- client_connection.cc ---
 
@@ -257,6 +263,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   PublishGuard publish_guard_;
   ResendGuard resend_guard_{*this};
   FanOutGuard fan_out_guard_{*this};
+  std::uint64_t prepared_request_offset_ = UINT64_MAX;  // See prepare_scripts().
   std::uint64_t transferred_bytes_ = 0;
   MonotonicTime last_transfer_time_ = MonotonicTime::min();
 };

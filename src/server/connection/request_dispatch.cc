@@ -168,18 +168,19 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
                                    request.arguments.size(), get_max_argument_count(spec))));
   }
   if (request.slot && !spec.has_flag(kHasToken)) [[likely]] {
-    return std::nullopt;
+    const bool is_script = (spec.categories & commands::kScriptingCategory) != 0;
+    if (!is_script || endpoint_channel_ == nullptr) return std::nullopt;
   }
   return check_moves(request);
 }
 
-std::optional<Dispatch> ClientConnection::check_moves(const ClientRequest& request) {
+std::optional<Dispatch> ClientConnection::check_moves(ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
   if (commands::is_scoped_request(spec)) [[unlikely]] {
     return refuse_request(
         make_rejection(fmt::format("ERR only an endpoint may send '{}' to a shard", spec.name)));
   }
-  if (endpoint_channel_ != nullptr) return std::nullopt;  // Each shard checks a slot range.
+  if (endpoint_channel_ != nullptr) return dispatch_cluster_command(request);
   const ShardScope scope = find_scope(request);
   if (scope.is_empty() && spec.has_flag(kHasToken | kExecutesQueue)) return std::nullopt;
   // Slots can move while an earlier request blocks, so the check below must follow its reply.

@@ -1,5 +1,6 @@
 // How an EndpointChannel ends requests: with their replies, or after a timeout.
 #include "server/connection/client_connection.h"
+#include "server/endpoint/cluster_dispatch.h"
 #include "server/endpoint/endpoint_channel.h"
 
 namespace keelkv::server {
@@ -242,6 +243,9 @@ void EndpointChannel::compact_held_replies() {
                         .lacks_script_keys = request.has_tracked_script &&
                                              !request.has_script_keys &&
                                              (request.flags & kIsResend) != 0};
+  if (reply.starts_with("-NOSCRIPT ")) [[unlikely]] {
+    forget_scripts(client_.get_port_executor(), request.slot, get_request_bytes(request));
+  }
   if (request.has_details || request.is_exclusive) [[unlikely]] {
     return answer_unusual_request(completion);
   }

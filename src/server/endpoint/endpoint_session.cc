@@ -367,6 +367,7 @@ void EndpointSession::report_script_reads(const ScriptReads& reads) {
 void EndpointSession::write_receipt(std::string_view reply, std::string& output) {
   RelayedRequest& request = get_current_request();
   request.has_record = true;
+  if ((request.flags & kIsInternalRead) != 0) return;
   request.get_path().get_recorder().write_receipt(get_identity(request), reply, output);
 }
 

@@ -60,7 +60,9 @@ enum RequestFlags : std::uint16_t {
   // The keys are in several slots, of which `slot` is the first. The request gets CROSSSLOT unless
   // the shard owns all slots, or has its receipt.
   kHasSeveralSlots = 1 << 4,
-  kIsInternalRead = 1 << 5,  // No receipt carries the reply, and no later receipt refuses a resend.
+  // The request may execute twice. It has no receipt even if it stores a script, no receipt carries
+  // its reply, and no later receipt refuses its resend.
+  kIsInternalRead = 1 << 5,
 };
 
 // Precedes the RESP bytes of a request: one command, or MULTI, a block's commands and EXEC.

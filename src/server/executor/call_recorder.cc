@@ -9,7 +9,6 @@
 namespace keelkv::server {
 namespace {
 
-constexpr std::size_t kMaxLatencySampleCount = 160;
 constexpr std::size_t kMaxMonitoredBytes = 64 * kKiB;
 
 // IDEMPOTENT accepts only data commands, but a refused one, such as AUTH, is recorded too.
@@ -40,7 +39,7 @@ void LatencyHistory::add_event(std::int64_t duration_ms) {
   const std::int64_t time_seconds = get_unix_milliseconds() / 1000;
   if (samples.empty() || samples.back().time_seconds != time_seconds)
     samples.push_back({time_seconds});
-  if (samples.size() > kMaxLatencySampleCount) samples.pop_front();
+  if (samples.size() > kMaxSampleCount) samples.pop_front();
   samples.back().duration_ms = std::max(samples.back().duration_ms, duration_ms);
   max_duration_ms = std::max(max_duration_ms, duration_ms);
   total_duration_ms += duration_ms;

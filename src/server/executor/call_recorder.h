@@ -28,6 +28,8 @@ enum class CommandLogType : std::uint8_t { kSlow, kLargeRequest, kLargeReply };
 
 // The commands that have exceeded latency-monitor-threshold. A sample is the slowest of its second.
 struct LatencyHistory {
+  static constexpr std::size_t kMaxSampleCount = 160;
+
   struct Sample {
     std::int64_t time_seconds = 0;
     std::int64_t duration_ms = 0;

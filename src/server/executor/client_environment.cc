@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "commands/interruption.h"
 #include "commands/script_engine.h"
+#include "server/endpoint/cluster_dispatch.h"
 #include "server/session.h"
 
 namespace keelkv::server {
@@ -56,6 +57,8 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
   if (const auto error = check_permissions(spec, arguments)) {
     return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
   }
+  if (const auto error = check_nested_command(session_, spec, arguments))
+    return fmt::format("{}:{}", commands::kNonLocalKeyError, error->substr(error->find(' ')));
   if (covers_keyspace(spec) && !move_checker_.admit_keyspace_call()) {
     get_shard().get_command_runner().set_postponed_request({});  // This undoes earlier writes.
     return std::string(kMissedMoveError);

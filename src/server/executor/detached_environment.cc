@@ -166,8 +166,7 @@ std::optional<std::string> DetachedEnvironment::check_script_command(const Comma
            slots_.is_admitted(get_key_slot(arguments[index]), spec.may_write());
   };
   std::optional<std::string> error;
-  if (!user_->check_request(spec, arguments) && !covers_keyspace(spec) &&
-      (spec.has_keys() || slots_.is_admitted(std::nullopt, spec.may_write())) &&
+  if (spec.has_keys() && !user_->check_request(spec, arguments) &&
       std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
     notify_client([&spec](ClientEnvironment& client) {
       client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());

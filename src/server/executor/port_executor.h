@@ -17,6 +17,7 @@
 #include "server/acl/suspension_detector.h"
 #include "server/acl/user_directory.h"
 #include "server/endpoint/feed_senders.h"
+#include "server/endpoint/known_scripts.h"
 #include "server/executor/blocking_registry.h"
 #include "server/executor/call_recorder.h"
 #include "server/executor/client_pause.h"
@@ -133,6 +134,7 @@ class PortExecutor : private store::KeyObserver {
 
   RequestOffloader& get_offloader() { return offloader_; }
   commands::ScriptEngine& get_script_engine() { return script_engine_; }
+  KnownScripts& get_known_scripts() { return known_scripts_; }
 
   // --- Sessions ---
 
@@ -268,6 +270,7 @@ class PortExecutor : private store::KeyObserver {
   TrackingRegistry tracking_{*this, get_context().memory_budget};
   commands::ScriptEngine script_engine_;
   ScriptStatistics script_statistics_;
+  KnownScripts known_scripts_;
   RequestOffloader offloader_{*this};
   AclLog acl_log_;
   std::optional<io::Endpoint> successor_;

@@ -2,6 +2,7 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/token_value.h"
+#include "server/endpoint/cluster_dispatch.h"
 #include "server/executor/session_block.h"
 
 namespace keelkv::server {
@@ -49,6 +50,8 @@ void execute_idempotent(Session& client, Arguments arguments, ReplyWriter& /*rep
     throw_error("{}", kCrossSlotError);
   const shard::Operation request = client.get_executor().make_operation(kWrite, slot);
   if (!admit_transaction(client, request, uses_all_slots(spec))) return;
+  if (const auto error = check_nested_command(client, spec, token.command))
+    throw_error("{}", *error);
   if (token.pause_ms > 0) {
     const bool is_refused = !client.get_watches().is_key_unchanged(token.watched_key.value_or(""));
     shard::Shard& copy = *client.get_port_executor().find_shard();
@@ -89,6 +92,10 @@ void execute_queue(Session& client, const CommandQueue& queue, ReplyWriter& repl
   const std::optional<TokenRequest> token = take_token_request(block, client);
   if (const auto error = check_block_permissions(client.get_executor().get_environment(), block))
     throw_error("{}", *error);
+  for (const QueuedCommand& command : block) {
+    if (const auto error = check_nested_command(client, *command.spec, command.arguments.get()))
+      throw_error("{}", describe_discarded_block(*error));
+  }
   if (!client.get_executor().needs_keyspace(queue)) {
     reply.write_array_header(block.size());
     SessionBlock session_block(client);

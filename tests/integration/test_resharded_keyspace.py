@@ -1,0 +1,84 @@
+"""Commands without keys give whole answers on endpoints while slots move and nodes fail."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+from harness import Connection, ReplyError, wait_until
+from harness.info import read_info
+from harness.keyspace import add_keys, scan_keys
+
+LIBRARY = "#!lua name=shop\nredis.register_function('price', function() return {} end)"
+
+
+def run_during_reshardings(cluster, shard_counts, check):
+    """Calls `check(connections, round_index)` until the last resharding has ended."""
+
+    def reshard():
+        for shard_count in shard_counts:
+            cluster.run_cluster("reshard", "--shards", shard_count)
+
+    with ExitStack() as cleanup, ThreadPoolExecutor() as pool:
+        connections = [cleanup.enter_context(Connection(a)) for a in cluster.get_endpoints()]
+        resharding = pool.submit(reshard)
+        round_index = 0
+        while not resharding.done() or round_index == 0:
+            check(connections, round_index)
+            round_index += 1
+        resharding.result()
+        check(connections, round_index)
+
+
+def test_reads_and_code_are_whole_during_reshardings(start_cluster):
+    cluster = start_cluster(shard_count=2)
+    with cluster.connect_to_endpoint() as connection:
+        keys = add_keys(connection, 1000)
+        loaded_sha = connection.execute("SCRIPT", "LOAD", "return 7")
+
+    def check(connections, round_index):
+        first, second = connections[round_index % 3], connections[(round_index + 1) % 3]
+        assert first.execute("DBSIZE") == len(keys)
+        assert sorted(first.execute("KEYS", "*")) == keys
+        assert scan_keys(connections, "COUNT", 100) == keys
+        first.execute("FUNCTION", "LOAD", "REPLACE", LIBRARY.format(round_index))
+        calls = [("FCALL", "price", 1, key) for key in keys[::20]]
+        assert set(second.execute_pipeline(calls)) == {round_index}
+        calls = [("EVALSHA", loaded_sha, 1, key) for key in keys[::20]]
+        assert set(second.execute_pipeline(calls)) == {7}
+
+    run_during_reshardings(cluster, [4, 3], check)
+
+
+def test_flush_deletes_all_earlier_keys_and_no_later_one_during_reshardings(start_cluster):
+    def check(connections, round_index):
+        first, second = connections[round_index % 3], connections[(round_index + 1) % 3]
+        first.execute("FLUSHALL")
+        keys = add_keys(second, 200, prefix=f"{round_index}:")
+        assert sorted(first.execute("KEYS", "*")) == keys
+
+    run_during_reshardings(start_cluster(shard_count=2), [3, 2], check)
+
+
+def test_commands_cover_the_cluster_while_nodes_fail(start_cluster):
+    cluster = start_cluster(shard_count=3)
+    with cluster.connect_to_endpoint() as connection:
+        keys = add_keys(connection, 300)
+        cursor, scanned_keys = connection.execute("SCAN", 0, "COUNT", 150)
+        cluster.wait_until_replicated()
+        cluster.kill_nodes("data-b1")
+
+        def read_page():
+            (reply,) = connection.execute_pipeline([("SCAN", cursor, "COUNT", 1000)])
+            assert not isinstance(reply, ReplyError) or reply.code == "UNAVAILABLE"
+            return None if isinstance(reply, ReplyError) else reply
+
+        last_cursor, last_keys = wait_until(read_page, "the scan continues")
+        assert (last_cursor, sorted(scanned_keys + last_keys)) == ("0", keys)
+
+        def has_only_own_node():
+            info = read_info(connection)
+            return info["reporting_data_nodes"] == "1" and info["db0"].startswith("keys=300,")
+
+        # No shard has a primary then.
+        cluster.pause_nodes("data-c1", "log-b1", "log-c1")
+        wait_until(has_only_own_node, "INFO has the figures of the remaining copies")
+        assert connection.execute_pipeline([("DBSIZE",)])[0].code == "UNAVAILABLE"
