@@ -53,21 +53,37 @@ An independent model tester took a node to 132% of `max_memory` in two ways, nei
 
 `memory/stalled_snapshot_check_exceeds_max_memory` and `memory/snapshot_check_replays_deleted_value_beyond_max_memory` test them.
 
-## What remains
+## A check in several passes
 
-The second copy takes as much memory as the shard, and gives way to clients. If it does not fit, the log is not trimmed until an operator or the controller requests a snapshot, or the disks are low.
-That snapshot is unchecked, because the alternative is to refuse writes. Harm needs a second bug, which makes a copy diverge; none is known.
-A status that is more than 2 s late misses the vote of the replicas. [version-floor.md](version-floor.md) removed the logs without digest prefixes, in which a lone replica was unchecked too.
+**Problem.** If the second copy did not fit, or the last member that was asked had a damaged log, a requested snapshot was published unchecked, as was any on low disks.
+A model reviewer suggested passes over sets of slots, which would not help a shard whose data is mostly in one slot.
 
-**Review.** An independent model reviewer agrees that an unchecked snapshot is better than refused writes, but not that the check needs the whole shard's memory. A partition is a set of slots, `filter_effects()` selects their effects,
-and `get_ordered_digest()` takes a set of slots. Only a script renames or copies across slots, and a pass can detect that and give up. So a replay in several passes would work as a fallback where the whole one does not fit,
-at the cost of reading the log once for each pass. It was not built, and would not help a shard whose data is mostly in one slot.
+**Fix.** The ordered digest is a sum over the keys, so `KeyPartitioner` hashes them into 256 partitions, and each pass replays a range of those. A first pass builds nothing, and unites the keys of
+each rename, copy and record group in a disjoint-set forest. It has at most 64 buckets for each slot, which bounds its memory. A range is halved when it does not fit, and doubled after a success.
+
+| Case | Before | Now |
+|---|---|---|
+| The second copy does not fit | Unchecked on request or on low disks | Checked in passes |
+| One partition does not fit | The same | The snapshot fails, and `cluster snapshot` says why |
+| A member's log is damaged | Each member was read from the start, and the last error decided | The next member continues at that entry |
+| No member of a quorum has the entry intact | Unchecked | The same: the copy is the only one, and the snapshot replaces nothing |
+| The primary steps down during the check, and the last statuses show shorter logs | Unchecked, by the rule for a forced recovery | It needs the next primary's digest |
+
+The last case appeared in the log of a failing test.
+
+**A first version** failed at 5 MB in a node with 50 MB free. The pages of a finished pass stayed resident, and then counted as the process's overhead. Each pass now returns them before its reservation ends.
+It also left `cluster snapshot` retrying without end, and the node cleared the problem after a second because no snapshot was due.
+
+**Cost.** Each pass reads the previous snapshot and the log. Splitting one key was not built, because effects such as `RemoveRanks` need the whole value. So a shard without replicas whose largest key
+does not fit twice keeps its log until the disks are full. That refuses writes and loses nothing, whereas an earlier reviewer had preferred the unchecked snapshot.
+
+A status that is more than 2 s late still misses the vote of the replicas. [version-floor.md](version-floor.md) removed the logs without digest prefixes, in which a lone replica was unchecked too.
 
 ## Tests
 
 `test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed`, `test_stalled_log_gets_no_snapshot_of_a_diverged_replica` and `test_forced_recovery_gets_no_snapshot_of_a_diverged_last_copy`.
 As an expected failure, the last one had a replica that skipped records after a rebuild too, so no design could have kept the key. It now skips them until its first rebuild.
-`test_diverged_primary_without_replicas_is_rebuilt_before_it_trims` and `test_primary_without_memory_for_a_check_trims_only_on_request` cover the primary.
+`test_diverged_primary_without_replicas_is_rebuilt_before_it_trims` and `test_diverged_primary_without_memory_for_a_second_copy_is_rebuilt` cover the primary, with two tests of the passes beside them.
 
 ## Cost
 

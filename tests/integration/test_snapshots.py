@@ -118,23 +118,74 @@ def test_diverged_primary_without_replicas_is_rebuilt_before_it_trims(
     assert read_every_type(cluster)[:-1] == expected
 
 
-def test_primary_without_memory_for_a_check_trims_only_on_request(
+def start_cluster_with_little_memory(start_cluster: StartCluster) -> LocalCluster:
+    """Only data-b1 runs, and no digest in its log reveals a later divergence."""
+    settings = {"data_nodes.max_memory": "400MiB", "server.compression": "false"}
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED, settings=FIXED_PRIMARY_SETTINGS | settings
+    )
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes("data-b1", environment={"KEELKV_ENABLE": "bug_omit_digest"})
+    return cluster
+
+
+def write_padded_strings(cluster: LocalCluster, prefix: str = "", key_count: int = 850) -> None:
+    """By default, they take over half of the memory, and little space in the log."""
+    with cluster.connect_to_primary() as connection:
+        for index in range(key_count):
+            connection.execute("SETRANGE", f"{prefix}{index}", 250_000, index)
+
+
+@pytest.mark.parametrize("prefix", ["", "{one slot}"])
+def test_primary_without_memory_for_a_second_copy_checks_it_in_passes(
+    start_cluster: StartCluster, prefix: str
+) -> None:
+    cluster = start_cluster_with_little_memory(start_cluster)
+    write_every_type(cluster)
+    write_padded_strings(cluster, prefix)
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SADD", "{group}source", *range(40_000))
+        for round_index in range(2):
+            for index in range(20):
+                script = "redis.call('COPY', ARGV[1], ARGV[2]) redis.call('RENAME', ARGV[2], ARGV[3])"
+                names = (f"{prefix}{index}", f"copy{index}", f"renamed{round_index}:{index}")
+                connection.execute("EVAL", script, 0, *names)
+            connection.execute("SUNIONSTORE", f"{{group}}{round_index}", "{group}source")
+            earlier_lsn = cluster.get_shard()["snapshot_lsn"]
+            cluster.run_cluster("snapshot")
+            assert cluster.get_shard()["snapshot_lsn"] > earlier_lsn
+    log = cluster.read_process_logs(max_line_count=100_000)
+    assert "not compared" not in log
+    assert "differs" not in log
+
+
+def test_diverged_primary_without_memory_for_a_second_copy_is_rebuilt(
     start_cluster: StartCluster,
 ) -> None:
-    settings = {"data_nodes.max_memory": "200MiB", "snapshots.min_log_size": "130MiB"}
-    cluster = start_cluster(settings=FIXED_PRIMARY_SETTINGS | settings)
-    primary = cluster.wait_for_primary()["node"]
-    cluster.kill_nodes(*(name for name in DATA_NODES if name != primary))
-    generator = random.Random(0)
+    cluster = start_cluster_with_little_memory(start_cluster)
+    with cluster.create_client() as client:
+        client.execute("SET", "key", "value")
+    cluster.kill_nodes("data-b1")
+    cluster.start_nodes("data-a1", environment={"KEELKV_ENABLE": "bug_skip_records_until_rebuild"})
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") is None
+    write_padded_strings(cluster)
+    cluster.run_cluster("snapshot", check=False)
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") == "value"
+
+
+def test_primary_keeps_the_log_if_one_key_is_too_large_for_a_check(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster_with_little_memory(start_cluster)
     with cluster.connect_to_primary() as connection:
-        for index in range(2400):
-            connection.execute("SET", index % 1100, generator.randbytes(100_000))
-    wait_until(
-        lambda: "cannot check it" in str(cluster.get_status()["problems"]), "the snapshot fails"
-    )
+        connection.execute("SETRANGE", "large", 150 << 20, "x")
+    write_padded_strings(cluster, key_count=450)
+    result = cluster.run_cluster("snapshot", check=False)
+    assert result.returncode != 0
+    assert "cannot check it without a replica" in result.stderr
     assert cluster.get_shard()["snapshot_lsn"] == 0
-    cluster.run_cluster("snapshot")
-    assert cluster.get_shard()["snapshot_lsn"] > 0
 
 
 def test_full_disks_are_trimmed_without_an_operator(start_cluster: StartCluster) -> None:

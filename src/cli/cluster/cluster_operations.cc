@@ -198,6 +198,7 @@ class SnapshotRun {
       }
       if (++running_count > kMaxConcurrentSnapshots) break;
       if (shard->at("is_taking_snapshot") || MonotonicClock::now() < target.retry_time) continue;
+      if (target.retry_time != MonotonicTime()) KEELKV_RETURN_IF_ERROR(check_memory(status));
       target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
       // Any other failure is retried, and its cause is among the problems in the status.
       const Result<Json> reply = client_.execute_command({"SNAPSHOT", std::to_string(id)});
@@ -212,6 +213,16 @@ class SnapshotRun {
   std::size_t get_held_count() const { return held_count_; }
 
  private:
+  // Fails if a snapshot could not be checked within the memory limit.
+  static Status check_memory(const Json& status) {
+    for (const Json& problem : status.at("problems")) {
+      const std::string message = problem.at("message");
+      if (message.contains("a second copy of"))
+        return make_error(ErrorCode::kNoSpace, "{}; start a replica, or raise the limit", message);
+    }
+    return {};
+  }
+
   // Only a primary knows that no later write is committed.
   static constexpr Lsn kUnknownLsn = std::numeric_limits<std::int64_t>::max();
 

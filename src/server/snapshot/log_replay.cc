@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
 
 #include "base/work_monitor.h"
+#include "log/protocol/membership.h"
 #include "log/snapshot/bulk_client.h"
+#include "server/snapshot/key_partitioner.h"
 #include "shard/divergence_monitor.h"
 #include "shard/group_replayer.h"
 #include "shard/record.h"
@@ -14,40 +17,79 @@
 namespace keelkv::server {
 namespace {
 
+// A burst of requests can take the free memory for a moment.
+constexpr Duration kLastAttemptDelay = 2s;
+
+// Like those of the upload, the buffers of a pass are outside the budget. They would otherwise take
+// the whole margin of a small node that is full.
+constexpr std::uint64_t kUnreservedBytes = 4 * kMiB;
+
 struct OutOfMemory {};
 
-// Replays the log of one member. It gives its memory up when clients need it, also within a record
-// and while it waits for the member.
+using Range = KeyPartitioner::Range;
+
+// Replays the keys of one range of partitions. It gives its memory up when clients need it, also
+// within a record and while it waits for a member.
 class LogReplay final : private WorkMonitor {
  public:
-  LogReplay(TransferOptions options, const io::PeerAddress& member, std::uint64_t expected_bytes,
-            MemoryBudget* budget, std::stop_token stop_token)
+  LogReplay(TransferOptions options, KeyPartitioner& partitioner, Range range,
+            std::uint64_t expected_bytes, MemoryBudget* budget, std::stop_token stop_token)
       : options_(std::move(options)),
-        member_(member),
+        partitioner_(partitioner),
+        range_(range),
         expected_bytes_(expected_bytes),
         budget_(budget),
         stop_token_(std::move(stop_token)) {
     options_.peer_context.should_cancel = [this] { return should_stop(); };
   }
 
+  // Pages that stay resident after the reservation has ended would count against the next pass.
+  ~LogReplay() {
+    group_replayer_.discard_group();
+    database_.reset();
+    store::flush_thread_cache();
+    store::release_thread_pages();
+  }
+
   Result<std::uint64_t> compute_digest(log::Position position) {
     const Scope scope(this);
     try {
-      Result<std::uint64_t> digest = replay_log(position);
-      if (digest || !should_stop()) return digest;
+      const Status status = replay_log(position);
+      if (status) return database_->get_ordered_digest();
+      if (!should_stop()) return std::unexpected(status.error());
     } catch (const OutOfMemory&) {
       lacks_memory_ = true;
     }
     if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
-    return make_error(ErrorCode::kNoSpace, "a second copy of {} bytes does not fit into max_memory",
+    return make_error(ErrorCode::kNoSpace,
+                      "a second copy of its largest keys needs {} bytes, which do not fit into "
+                      "max_memory",
                       needed_bytes_);
   }
 
  private:
-  Result<std::uint64_t> replay_log(log::Position position) {
+  Status replay_log(log::Position position) {
     KEELKV_RETURN_IF_ERROR(reserve_memory(*database_));
     KEELKV_RETURN_IF_ERROR(load_snapshot());
-    log::BulkClient client(options_.peer_context, member_);
+    if (end_.lsn > position.lsn)
+      return make_error(ErrorCode::kCancelled, "the log has a snapshot at LSN {}", end_.lsn);
+    // The members may be damaged at different entries, so each continues where another has failed.
+    const std::vector<io::PeerAddress>& members = options_.members;
+    std::vector<Error> errors;  // These are the members' failures at `end_`.
+    for (std::size_t index = 0; end_ != position; ++index) {
+      if (errors.size() == members.size()) return std::unexpected(select_log_error(errors));
+      const Lsn start_lsn = end_.lsn;
+      const Status status = replay_entries(members[index % members.size()], position);
+      if (status) break;
+      if (has_failed_record_ || should_stop()) return status;
+      if (end_.lsn != start_lsn) errors.clear();
+      errors.push_back(status.error());
+    }
+    return {};
+  }
+
+  Status replay_entries(const io::PeerAddress& member, log::Position position) {
+    log::BulkClient client(options_.peer_context, member);
     while (end_.lsn < position.lsn) {
       KEELKV_ASSIGN_OR_RETURN(const std::string entries,
                               client.call(log::ReadEntries{options_.shard_id, end_, position.lsn},
@@ -59,10 +101,8 @@ class LogReplay final : private WorkMonitor {
         KEELKV_RETURN_IF_ERROR(apply_entry(*entry));
       }
     }
-    if (end_.lsn > position.lsn)
-      return make_error(ErrorCode::kCancelled, "the log has a snapshot at LSN {}", end_.lsn);
-    if (end_ == position) return database_->get_ordered_digest();
-    return make_error(ErrorCode::kNotFound, "node {} has epoch {} at LSN {}", member_.node,
+    if (end_ == position) return {};
+    return make_error(ErrorCode::kNotFound, "node {} has epoch {} at LSN {}", member.node,
                       end_.epoch, end_.lsn);
   }
 
@@ -78,7 +118,7 @@ class LogReplay final : private WorkMonitor {
     needed_bytes_ =
         std::max<std::uint64_t>({expected_bytes_, database_bytes,
                                  std::max<std::int64_t>(allocated_bytes, 0) + announced_bytes});
-    if (!memory_.try_resize(needed_bytes_)) lacks_memory_ = true;
+    if (!memory_.try_resize(needed_bytes_ - std::min(needed_bytes_, kUnreservedBytes))) lacks_memory_ = true;
     return !should_stop();
   }
 
@@ -101,17 +141,55 @@ class LogReplay final : private WorkMonitor {
   void record_remote_free(std::size_t /*byte_count*/) override {}
 
   Status load_snapshot() {
-    const auto download =
-        log::SnapshotDownload::open(options_.peer_context, {member_}, options_.shard_id, 0);
-    if (!download && download.error().code == ErrorCode::kNotFound) return {};
-    if (!download) return std::unexpected(download.error());
-    std::atomic<std::uint32_t> percent = 0;
+    if (load_snapshot(options_.members)) return {};
+    std::vector<Error> errors;
+    for (const io::PeerAddress& member : options_.members) {
+      const Status status = load_snapshot({member});
+      if (status || should_stop()) return status;
+      errors.push_back(status.error());
+    }
+    // If the log has been trimmed nevertheless, the read of its first entry fails.
+    Error error = select_log_error(errors);
+    return error.code == ErrorCode::kNotFound ? Status() : std::unexpected(std::move(error));
+  }
+
+  Status load_snapshot(const std::vector<io::PeerAddress>& members) {
     KEELKV_ASSIGN_OR_RETURN(
-        database_, shard::load_database(**download, /*thread_count=*/1, percent, stop_token_, {},
-                                        std::bind_front(&LogReplay::record_loaded_section, this)));
-    const log::SnapshotDescription& description = (*download)->get_index().description;
+        const auto download,
+        log::SnapshotDownload::open(options_.peer_context, members, options_.shard_id, 0));
+    shard::SectionFilter filter;
+    if (!range_.is_whole())
+      filter = [this](std::string_view data) { return partitioner_.filter_effects(data, range_); };
+    std::atomic<std::uint32_t> percent = 0;
+    if (range_.count > 0) {
+      KEELKV_ASSIGN_OR_RETURN(
+          database_,
+          shard::load_database(*download, /*thread_count=*/1, percent, stop_token_, filter,
+                               std::bind_front(&LogReplay::record_loaded_section, this)));
+    }
+    const log::SnapshotDescription& description = download->get_index().description;
     end_ = {description.epoch, description.lsn};
     return {};
+  }
+
+  Status apply_effects(std::string_view effects) {
+    if (range_.is_whole()) return database_->apply_record(effects);
+    KEELKV_ASSIGN_OR_RETURN(const std::string kept, partitioner_.filter_effects(effects, range_));
+    return database_->apply_record(kept);
+  }
+
+  Status apply_group_record(std::string_view record) {
+    const shard::RecordType type = shard::get_record_type(record);
+    if (type == shard::RecordType::kGroupBegin && !range_.is_whole()) {
+      KEELKV_ASSIGN_OR_RETURN(shard::ForkKeys keys, shard::decode_begin_record(record));
+      std::ranges::move(keys.locked, std::back_inserter(keys.shared));
+      is_skipping_group_ = !partitioner_.contains_group(keys.shared, range_);
+    }
+    // The effects of a commit record may concern any key.
+    const std::string_view effects = type == shard::RecordType::kGroupCommit ? record.substr(1) : "";
+    record.remove_suffix(effects.size());
+    if (!is_skipping_group_) KEELKV_RETURN_IF_ERROR(group_replayer_.apply_record(*database_, record));
+    return apply_effects(effects);
   }
 
   Status apply_entry(const log::EntryView& entry) {
@@ -120,17 +198,19 @@ class LogReplay final : private WorkMonitor {
       const shard::DecodedRecord decoded = shard::decode_record(record);
       if (!status || !decoded.is_write()) return;
       const auto* const group = decoded.find_body<shard::GroupRecord>();
-      status = group != nullptr ? group_replayer_.apply_record(*database_, group->bytes)
-                                : database_->apply_record(decoded.get_data());
+      status =
+          group != nullptr ? apply_group_record(group->bytes) : apply_effects(decoded.get_data());
       if (status) status = reserve_memory(*database_);
     });
     while (database_->has_background_work()) database_->run_background_step();
     end_ = entry.get_end();
+    has_failed_record_ = !status;
     return status;
   }
 
   TransferOptions options_;
-  const io::PeerAddress& member_;
+  KeyPartitioner& partitioner_;
+  const Range range_;
   const std::uint64_t expected_bytes_;
   MemoryBudget* const budget_;
   const std::stop_token stop_token_;
@@ -140,24 +220,64 @@ class LogReplay final : private WorkMonitor {
   MemoryReservation memory_{budget_, MemoryUse::kRead};
   std::unique_ptr<store::Database> database_ = std::make_unique<store::Database>();
   shard::GroupReplayer group_replayer_;
+  bool is_skipping_group_ = false;
+  bool has_failed_record_ = false;
   log::Position end_;
 };
 
 }  // namespace
 
+Error select_log_error(std::span<const Error> errors) {
+  const auto is_silent = [](const Error& error) {
+    return error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound;
+  };
+  if (errors.empty()) return make_error(ErrorCode::kUnavailable, "the log has no member").error();
+  const auto silent_count = static_cast<std::size_t>(std::ranges::count_if(errors, is_silent));
+  if (silent_count > 0 && errors.size() - silent_count < log::kQuorumSize)
+    return *std::ranges::find_if(errors, is_silent);
+  const auto damage = std::ranges::find(errors, ErrorCode::kCorruption, &Error::code);
+  return damage != errors.end() ? *damage : *std::ranges::find_if_not(errors, is_silent);
+}
+
+// The digest is a sum over the keys, so it is also the sum over the passes.
 Result<std::uint64_t> compute_log_digest(const TransferOptions& options, log::Position position,
                                          std::uint64_t expected_bytes, MemoryBudget* budget,
                                          const std::stop_token& stop_token) {
-  Result<std::uint64_t> digest = make_error(ErrorCode::kUnavailable, "the log has no member");
-  for (const io::PeerAddress& member : options.members) {
-    digest =
-        LogReplay(options, member, expected_bytes, budget, stop_token).compute_digest(position);
-    if (digest || digest.error().code == ErrorCode::kNoSpace ||
-        digest.error().code == ErrorCode::kCancelled) {
-      break;
+  KeyPartitioner partitioner;
+  const auto run_pass = [&](Range range) {
+    const std::uint64_t pass_bytes = expected_bytes / KeyPartitioner::kPartitionCount * range.count;
+    return LogReplay(options, partitioner, range, pass_bytes, budget, stop_token)
+        .compute_digest(position);
+  };
+  const auto lacks_memory = [](const Result<std::uint64_t>& result) {
+    return !result && result.error().code == ErrorCode::kNoSpace;
+  };
+  if (Result<std::uint64_t> digest = run_pass({}); !lacks_memory(digest)) return digest;
+
+  KEELKV_RETURN_IF_ERROR(run_pass({.count = 0}));
+  const std::size_t link_count = partitioner.get_link_count();
+  std::uint64_t sum = 0;
+  for (Range range{.count = KeyPartitioner::kPartitionCount / 2};
+       range.first < KeyPartitioner::kPartitionCount;) {
+    Result<std::uint64_t> digest = run_pass(range);
+    if (lacks_memory(digest) && range.count == 1) {
+      std::this_thread::sleep_for(kLastAttemptDelay);
+      digest = run_pass(range);
     }
+    // Only a pass that starts from an older snapshot can find another link.
+    if (partitioner.get_link_count() != link_count)
+      return make_error(ErrorCode::kUnavailable, "the log's members have different snapshots");
+    if (lacks_memory(digest) && range.count > 1) {
+      range.count /= 2;
+      continue;
+    }
+    if (!digest) return digest;
+    sum += *digest;
+    range.first += range.count;
+    // One large key must not leave all later passes narrow.
+    if (range.first % (2 * range.count) == 0) range.count *= 2;
   }
-  return digest;
+  return sum;
 }
 
 }  // namespace keelkv::server

@@ -122,7 +122,8 @@ std::size_t SnapshotAgent::get_upload_limit(MonotonicTime now) {
       compute_snapshot_urgency(context_.settings, status, shard_.get_commit_lsn(), data_bytes);
   if (urgency < 1) {
     due_since_.reset();
-    problem_.clear();
+    // The requester of a snapshot must see why it has failed.
+    if (now >= next_scheduled_time_) problem_.clear();
     return 0;
   }
   // Without a primary, no digest would confirm the snapshot.
@@ -145,9 +146,10 @@ void SnapshotAgent::consider_snapshot() {
         is_requested_ &= !shard_.get_primary_node().empty();
         return schedule_timer_.start_after(kRequestRetryInterval);
       }
+      is_requested_ = false;
       job_ = std::make_unique<SnapshotJob>(
           loop_, shard_, make_transfer_options(std::move(permit), /*min_snapshot_lsn=*/0),
-          newest_snapshot_.lsn, context_.memory_budget, std::exchange(is_requested_, false),
+          newest_snapshot_.lsn, context_.memory_budget,
           [this](Result<std::uint64_t> size_bytes) { handle_job_result(std::move(size_bytes)); });
     }
   }

@@ -56,13 +56,12 @@ bool is_needed_to_resume_log(const log::SessionStatus& status, log::Position pos
 }  // namespace
 
 SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options,
-                         Lsn confirmed_lsn, MemoryBudget* budget, bool is_required,
-                         Callback callback)
+                         Lsn confirmed_lsn, MemoryBudget* budget, Callback callback)
     : shard_(shard),
       callback_(std::move(callback)),
       position_(select_cut(shard.get_log_session())),
       epoch_at_cut_(shard.get_epoch()),
-      is_required_(is_required),
+      was_primary_at_cut_(shard.get_role() == shard::Role::kPrimary),
       is_cut_confirmed_(confirmed_lsn == position_.lsn),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
       budget_(budget),
@@ -177,9 +176,8 @@ Status SnapshotJob::compare_with_log() {
   if (!*digest) {
     const Error& error = digest->error();
     if (error.code == ErrorCode::kCancelled) return std::unexpected(error);
-    // If the log is damaged, only this snapshot can rebuild a copy.
-    if (!is_required_ && error.code != ErrorCode::kCorruption &&
-        shard_.get_log_session().get_status().space_level < SpaceLevel::kLow) {
+    // If no member can supply the log, this copy is the only one, and the snapshot replaces nothing.
+    if (error.code != ErrorCode::kCorruption) {
       return make_error(ErrorCode::kUnavailable,
                         "the primary cannot check it without a replica: {}", error.message);
     }
@@ -200,7 +198,8 @@ Status SnapshotJob::publish_when_confirmed() {
     const Duration wait_duration = now - last_step_time_;
     if (wait_duration < kDigestTimeout) return {};
     const log::SessionStatus& status = shard_.get_log_session().get_status();
-    if (!is_needed_to_resume_log(status, position_)) {
+    // The cut of a former primary has not even been compared with a digest prefix.
+    if (was_primary_at_cut_ || !is_needed_to_resume_log(status, position_)) {
       if (status.has_live_leader && wait_duration < kMaxDigestDelay) return {};
       return make_error(ErrorCode::kTimeout, "no digest of the primary has confirmed LSN {}",
                         position_.lsn);

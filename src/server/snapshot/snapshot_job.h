@@ -21,9 +21,9 @@ class SnapshotJob {
   using Callback = std::function<void(Result<std::uint64_t> size_bytes)>;
 
   // `confirmed_lsn` is that of the last snapshot that the copy has loaded or published.
-  // `budget` may be null. `is_required` lets a primary publish even if it cannot replay the log.
+  // `budget` may be null.
   SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options, Lsn confirmed_lsn,
-              MemoryBudget* budget, bool is_required, Callback callback);
+              MemoryBudget* budget, Callback callback);
 
   log::Position get_position() const { return position_; }
   UnixMilliseconds get_timestamp() const { return timestamp_; }
@@ -48,7 +48,7 @@ class SnapshotJob {
   const UnixMilliseconds timestamp_ = read_cut_time();
   const log::Position position_;
   const Epoch epoch_at_cut_;
-  const bool is_required_;
+  const bool was_primary_at_cut_;
   bool is_cut_confirmed_;
   bool is_cut_committed_;
   bool is_publishing_ = false;

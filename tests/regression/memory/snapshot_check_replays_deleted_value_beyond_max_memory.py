@@ -2,7 +2,7 @@
 
 1. Shard 0 once had a string of 200 MiB, which is deleted. In the control it had 1 KiB.
 2. Shard 1 fills the node to about 85% of max_memory, and the other two data nodes are killed.
-3. A snapshot makes the primary replay the log of shard 0, including the SETRANGE.
+3. A snapshot makes the primary replay the log of shard 0, including the SETRANGE. It may refuse.
 """
 
 import os
@@ -50,7 +50,7 @@ def main():
                 connection.receive()
         if read_memory_percent(pid, "VmHWM") > 100:
             raise SetupError("the peak precedes the snapshot")
-        run_keelkv("cluster", "snapshot", "--address", cluster.address)
+        run_keelkv("cluster", "snapshot", "--address", cluster.address, check=IS_CONTROL)
         percent = read_memory_percent(pid, "VmHWM")
         return percent <= 110, f"expected at most 110% of max_memory; the peak was {percent:.0f}%"
 

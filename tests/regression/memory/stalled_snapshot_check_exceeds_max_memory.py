@@ -61,6 +61,7 @@ def main():
             write_values(connection, "second", MAX_MEMORY_BYTES)
             percent = 100 * read_memory_bytes(node["pid"], "VmHWM") / MAX_MEMORY_BYTES
             os.kill(log_pid, signal.SIGCONT)
+            snapshot.terminate()
         return percent <= 110, f"expected at most 110% of max_memory; the peak was {percent:.0f}%"
 
 
