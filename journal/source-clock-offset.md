@@ -50,15 +50,26 @@ If the source does not answer, the writes that have arrived are still applied, w
 **Cost.** At most one pipeline with an `HPEXPIRETIME` for each such key, and one `INFO`, for each batch. The effect on the import's throughput was not measured. Other workloads send nothing.
 The source's user needs `+hpexpiretime`; without it the import stops and prints the rules.
 
-**What remains.** The fields are kept in memory, up to 64 MiB. After a restart of the import, or beyond that limit, the earlier ones rely on the source's `HDEL` as before.
-A `SORT ... STORE` that reads a revived field before its repair is not detected.
-
 ## Commands that name an expired field
 
-**Open.** An independent model tester found three more cases, which release 0.4.0 has too. In about 364,000 random hash commands they were the only differences. No fix was built.
+An independent model tester found three more cases, which release 0.4.0 has too. In about 364,000 random hash commands they were the only differences.
 
-| Case | Keys that differ | The source's own replica | Fix to try |
+| Case | Keys that differ | The source's own replica | Fix |
 |---|---|---|---|
-| `HSETEX KEEPTTL` on Valkey, or `FNX` on Redis 8, names the only field, which has expired. The key loses its deadline, probably because the stream deletes the field first. | 19 of 20 | Differs too | Ask the source for `PEXPIRETIME` after such a transaction |
-| `SORT ... STORE` reads a field that `HPERSIST` has revived, before its repair | 20 of 20 | Differs too | Reload if the slot has an unchecked field |
-| On Redis 8, `HPEXPIRE XX` follows such an `HPERSIST`, and finds no deadline | 18 of 20 | Is right | Apply the deadline that the check already reads |
+| `HSETEX KEEPTTL` on Valkey, or `FNX` on Redis 8, names the only field, which has expired. The key loses its deadline, probably because the stream deletes the field first. | 19 of 20 | Differs too | Ask the source for `PEXPIRETIME` after an `HSETEX` that follows an `HDEL` of its key |
+| `SORT ... STORE` reads a field that `HPERSIST` has revived, before its repair | 20 of 20 | Differs too | Reload if the slot has an unchecked field of that name |
+| On Redis 8, `HPEXPIRE XX` follows such an `HPERSIST`, and finds no deadline | 18 of 20 | Is right | Apply the deadline that the check already reads, and also check one field with a condition |
+
+The unchecked fields are only in memory. A restart of the import, or more than 64 MiB of them, dropped them silently. A checkpoint now says whether it has any, and another follower then loads the shard again.
+So does an import that exceeds the limit, which is now 512 MiB.
+
+| Rejected without building it | Why |
+|---|---|
+| Store the checkpoint that precedes the oldest unchecked field | A field that is written in every round would hold it back for good. |
+| At the limit, expire the missing fields early | A later `RENAME` makes a live field look missing. |
+| Ask for the key's deadline after any write that follows an `HDEL` | Sources before Redis 7.0 lack `PEXPIRETIME`, and only `HSETEX` has differed. |
+
+**Tests.** `migration/migrated_hsetex_loses_key_deadline`, `migration/migrated_commands_read_revived_field` and `test_import_that_crashes_with_an_unchecked_field_revives_none`.
+
+**Cost.** Each checked key gets another write for each distinct deadline. Under a steady load of such commands, a restart of the import or a failover of the source can load the shard again.
+An application that keeps sorting by fields whose lifetimes it refreshes together can keep the import reloading, and so from a cutover.

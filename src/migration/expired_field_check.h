@@ -1,48 +1,63 @@
-// A source replicates HPERSIST and HPEXPIREAT with all their fields, also those that had expired.
-// The target ignores deadlines while it migrates, so it revives such a field. The source's later
-// HDEL repairs that, unless a cutover's pause stops it. See journal/source-clock-offset.md.
+// A source's stream is not exact for a command that names a hash field between its expiry and its
+// deletion. See journal/source-clock-offset.md.
+//
+// - HPERSIST and HPEXPIREAT are replicated with all their fields, also the expired ones. The target
+//   ignores deadlines while it migrates, so it revives those. A condition such as XX, or a SORT,
+//   then has another result there.
+// - HSETEX is replicated after an HDEL, which drops the key's deadline with its last field.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "migration/source.h"
 
 namespace keelkv::migration {
 
-// Asks the source which fields of such commands it lacks, and expires those on the target. It works
-// in rounds. A round's answers apply once the target has reached an offset that follows them,
-// except for the fields that were written meanwhile, which the next round asks for again.
+// Asks the source for the deadlines that such commands may have falsified, and sets them on the
+// target. It works in rounds. A round's answers apply once the target has reached an offset that
+// follows them, except for those that were written meanwhile, which the next round asks for again.
 class ExpiredFieldCheck {
  public:
   // `source` and `shard` must outlive the check.
   ExpiredFieldCheck(client::ClusterClient& source, const SourceShard& shard)
       : source_(source), shard_(shard) {}
 
+  // Call this when a snapshot replaces the target's keys.
+  void clear();
   // Discards the answers, which may belong to another history. Call it for each new stream.
   void restart_round();
-  // Call this for each write of the stream, in order.
-  void record_write(const client::Command& command);
-  // Returns the writes that expire revived fields on a target that has exactly the writes up to
-  // `offset`. If the source has no later write, no field remains unchecked.
+  // Call this for each write of the stream, in order. An error says why only a new snapshot can
+  // reproduce the write.
+  Status record_write(const client::Request& write);
+  // Returns the writes that correct the deadlines on a target that has exactly the writes up to
+  // `offset`. If the source has no later write, no deadline remains unchecked.
   Result<std::vector<client::Request>> find_repairs(std::int64_t offset);
+  bool has_unchecked_deadlines() const { return !unchecked_.empty() || !round_.empty(); }
 
  private:
-  // Maps each key and field to whether the source has answered that it lacks the field.
-  using Fields = std::map<std::string, std::map<std::string, bool>>;
+  using Key = std::pair<Slot, std::string>;
+  // Without a value, this stands for the deadline of the key itself.
+  using Field = std::optional<std::string>;
+  // Has the source's reply to HPEXPIRETIME or PEXPIRETIME for each field, if there is one.
+  using Deadlines = std::map<Key, std::map<Field, std::optional<std::int64_t>>>;
 
-  void add_unchecked_field(const std::string& key, const std::string& field);
-  void record_transfer(const std::string& source_key, const std::string& destination_key);
-  void forget_key(const std::string& key);
+  void add_unchecked_field(const Key& key, const Field& field);
+  void discard_answer(const Key& key, const Field& field);
+  void forget_key(const Key& key);
+  void record_transfer(const Key& source_key, const Key& destination_key);
+  Status check_sort_patterns(const client::Request& sort) const;
   Status start_round();
   void finish_round(std::vector<client::Request>& repairs);
 
   client::ClusterClient& source_;
   const SourceShard& shard_;
   bool has_topology_ = false;
-  Fields unchecked_fields_;
-  std::size_t unchecked_bytes_ = 0;  // This includes the fields that were forgotten.
-  Fields round_fields_;
+  std::optional<Key> deleted_field_key_;  // This is set if the previous write was an HDEL.
+  Deadlines unchecked_;
+  std::size_t unchecked_bytes_ = 0;
+  Deadlines round_;
   std::int64_t round_offset_ = 0;
 };
 

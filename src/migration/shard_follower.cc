@@ -44,6 +44,12 @@ bool is_deletion(const SlotWriter::Write& write) {
   return write.request.command.front() == "UNLINK";
 }
 
+Status record_writes(ExpiredFieldCheck& check, std::span<const SlotWriter::Write> writes) {
+  for (const SlotWriter::Write& write : writes)
+    KEELKV_RETURN_IF_ERROR(check.record_write(write.request));
+  return {};
+}
+
 // Represents the complete transactions that have arrived.
 struct Batch {
   std::vector<std::vector<SlotWriter::Write>> transactions;
@@ -184,7 +190,10 @@ Status ShardFollower::run_session() {
 
   const std::uint64_t scope = compute_scope(shard_.slots, options_.source.database);
   const std::optional<Origin> checkpoint = find_checkpoint(slots, scope);
-  const bool is_resumable = checkpoint && can_resume(*checkpoint, slots, info);
+  const bool lacks_fields = checkpoint && checkpoint->resumption == Resumption::kNeedsFieldCheck &&
+                            !is_field_check_complete_;
+  if (lacks_fields) print_event("reloading: the deadlines of some hash fields were not checked");
+  const bool is_resumable = checkpoint && !lacks_fields && can_resume(*checkpoint, slots, info);
   Origin origin = checkpoint.value_or(Origin());
   KEELKV_ASSIGN_OR_RETURN(const ReplicationLink::StreamStart start,
                           link.start_stream(is_resumable ? info.id : "", origin.offset));
@@ -205,7 +214,9 @@ Status ShardFollower::run_session() {
   if (start.has_snapshot) {
     KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, slots, origin));
     counters_.has_loaded_shard = true;
+    field_check_.clear();
   }
+  is_field_check_complete_ = true;
   // These blocks fence late duplicates of the load. They also name the history before any slot has
   // an offset of it.
   for (const Slot slot : shard_.slots) writer.add_origin(slot, origin);
@@ -249,7 +260,9 @@ Status ShardFollower::repair_expired_fields(SlotWriter& writer, std::int64_t off
   for (client::Request& repair : repairs) {
     if (writer.has_slot(repair.slot)) writer.add_block(std::move(repair));
   }
-  return writer.flush();
+  Status status = writer.flush();
+  if (!status) is_field_check_complete_ = false;
+  return status;
 }
 
 bool ShardFollower::is_source_shutting_down() {
@@ -263,7 +276,7 @@ Status ShardFollower::mark_for_reload() {
   SlotWriter writer(target_, control, stop_source_.get_token());
   KEELKV_ASSIGN_OR_RETURN(const auto slots, writer.acquire(std::span(shard_.slots).first(1)));
   Origin checkpoint = slots.front().origin.value_or(Origin());
-  checkpoint.needs_reload = true;
+  checkpoint.resumption = Resumption::kNeedsReload;
   writer.add_origin(shard_.slots.front(), checkpoint);
   return writer.flush();
 }
@@ -341,13 +354,17 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
         KEELKV_RETURN_IF_ERROR(wait_for_observation(link, writer, *monitor, offset));
         mark_departing_slots(*monitor->observe_slots(offset));
       }
-      for (const SlotWriter::Write& write : transaction)
-        field_check_.record_write(write.request.command);
+      if (const Status status = record_writes(field_check_, transaction); !status) {
+        translation = Translation{.reload_cause = status.error().message};
+        break;
+      }
       writer.add_transaction(std::move(transaction));
     }
     if (has_move_ended && translation) translation->reload_cause = "a slot move has ended";
     KEELKV_RETURN_IF_ERROR(writer.flush());
     if (batch.write_count > 0) reach_injection_point("migration_writes_applied");
+    if (checkpoint.resumption == Resumption::kNeedsFieldCheck)
+      reach_injection_point("migration_checkpoint_has_unchecked_field");
     counters_.write_count += batch.write_count;
     if (!translation) return std::unexpected(translation.error());
     if (!translation->reload_cause.empty()) {
@@ -361,6 +378,8 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     }
     if (repair_status) repair_status = repair_expired_fields(writer, checkpoint.offset);
     if (!repair_status) continue;
+    checkpoint.resumption = field_check_.has_unchecked_deadlines() ? Resumption::kNeedsFieldCheck
+                                                                   : Resumption::kPossible;
     writer.add_origin(shard_.slots.front(), checkpoint);
     is_shutting_down =
         (is_shutting_down || batch.requests_acknowledgement) && is_source_shutting_down();

@@ -65,6 +65,8 @@ class ShardFollower {
   client::ClusterClient source_;
   client::ClusterClient target_;
   ExpiredFieldCheck field_check_{source_, shard_};
+  // `field_check_` has every unchecked deadline of the target.
+  bool is_field_check_complete_ = false;
   std::atomic<std::int64_t> applied_offset_ = -1;
   int unfinished_snapshot_count_ = 0;
   std::stop_source stop_source_;

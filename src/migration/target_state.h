@@ -18,8 +18,8 @@ enum class Phase : std::uint8_t {
   kFinishing,   // The copy is final, and its slots are leaving the migration.
   kAborting,    // The slots are being emptied, and are leaving the migration.
   kCancelling,  // The slots are leaving a migration that has not written to them.
-  // The remaining phases are those of a whole restore.
-  kRestoreLocking,    // The slots are entering the restore, which has changed nothing yet.
+  // The remaining phases are those of a whole restore, which a data node reports in its status.
+  kRestoreLocking = 7,    // The slots are entering the restore, which has changed nothing yet.
   kRestoreLoading,    // The cluster's contents are being replaced.
   kRestoreUnlocking,  // The contents are final, and the slots are leaving the restore.
 };
@@ -53,6 +53,13 @@ struct RestoreOrder {
   std::uint64_t min_owner_number = 0;
 };
 
+// Says who can continue the stream at a checkpoint. The values are stored.
+enum class Resumption : std::uint8_t {
+  kPossible,
+  kNeedsReload,     // The stream has a command that only a new snapshot can reproduce.
+  kNeedsFieldCheck  // Only the follower that wrote it knows the unchecked deadlines.
+};
+
 // Describes where the data of a slot came from. The origin in the first slot of a source shard is
 // also the shard's checkpoint: all of its slots have reached `offset`. The target reads the first
 // two members, and refuses reads of an incomplete slot.
@@ -61,8 +68,7 @@ struct Origin {
   std::uint64_t generation = 0;
   // The whole snapshot has been loaded.
   bool is_complete = false;
-  // The stream has a command that only a new snapshot can reproduce.
-  bool needs_reload = false;
+  Resumption resumption = Resumption::kPossible;
   // This is compute_scope() of the source shard.
   std::uint64_t scope = 0;
   std::string address;

@@ -277,6 +277,31 @@ def test_sliding_lifetimes_revive_no_expired_field(cluster, standalone, start_mi
 
 
 @pytest.mark.skipif(not HAS_FIELD_EXPIRY, reason="the source has no field deadlines")
+def test_import_that_crashes_with_an_unchecked_field_revives_none(
+    cluster, standalone, start_migration
+):
+    standalone.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    standalone.execute("CONFIG", "SET", "repl-backlog-size", "64mb")
+    standalone.execute("HSETEX", "key", "EX", 600, "FIELDS", 1, "live", 1)
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    migration.kill_import()
+    standalone.execute("HSETEX", "key", "PX", 1, "FIELDS", 1, "expired", 1)
+    time.sleep(0.01)
+    standalone.execute("HPERSIST", "key", "FIELDS", 2, "expired", "live")
+    # The import applies these in several batches, and checks the field only after the last.
+    for _ in range(40):
+        standalone.execute("SET", "padding", "x" * 1_000_000)
+    migration.start_import(crash_point="migration_checkpoint_has_unchecked_field")
+    assert migration.process.wait(60) != 0
+    migration.start_import()
+    migration.wait_for_output("were not checked")
+    assert migration.run_command("cutover", "--timeout", 60).returncode == 0
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("HMGET", "key", "expired", "live") == [None, "1"]
+
+
+@pytest.mark.skipif(not HAS_FIELD_EXPIRY, reason="the source has no field deadlines")
 def test_import_names_the_permission_for_field_deadlines(cluster, standalone, start_migration):
     standalone.execute("ACL", "SETUSER", "default", "-hpexpiretime")
     standalone.execute("HSET", "key", "first", 1, "second", 2)

@@ -10,8 +10,6 @@ import time
 from regression.migration.sources import REDIS_8, VALKEY, Scenario, call_pipelined
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
 
-KNOWN_ISSUE = "a command can use a revived field before the import repairs it"
-IS_RACE_DEPENDENT = True
 TAGS = [f"{{{index}}}" for index in range(20)]
 
 

@@ -10,8 +10,6 @@ import time
 from regression.migration.sources import Scenario
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
 
-KNOWN_ISSUE = "the source replicates a deletion of the hash's last field"
-IS_RACE_DEPENDENT = True
 KEYS = [f"session:{index}" for index in range(20)]
 
 
