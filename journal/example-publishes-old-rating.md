@@ -17,4 +17,9 @@ kept 100 for good, and carried over 950 instead of 500. A repeated old match cou
 
 A whole restore sets the counter of reads back. A backend that was delayed across it published an undone rating with a number above the counter, and later ratings were dropped until the counter had passed it.
 The script now refuses a number above the counter, and the backend reads again. **Test:** `example/example_delayed_backend_freezes_rating_after_restore`. **Cost:** one `GET` in the script.
-If the counter has already passed the number again, the undone rating can stand until the player's next match.
+
+That refusal missed a counter that had passed the number again, and the undone rating then stood until the player's next match. The number is now stored under a random ID, which a restore
+to an earlier time removes. The ID alone is not enough: a restore can keep it, and undo the rating that was read after it. So the backend also reads the rating before it stores the ID, and starts again if the two differ.
+Reading again after the publication was rejected, because a crash in between would leave the undone rating.
+
+**Test:** `example/example_publishes_undone_rating`, with both orders. **Cost:** one more read for each publication, and a hash field that expires after an hour if the backend crashes.

@@ -28,11 +28,15 @@ LEADERBOARD_KEY = "leaderboard"
 ENDED_SEASONS_KEY = f"{{{LEADERBOARD_KEY}}}ended_seasons"
 # This numbers the reads of ratings. It is not in a player's slot, which a restore can set back.
 READ_COUNT_KEY = f"{{{LEADERBOARD_KEY}}}read_count"
+# This hash has the number of each read that is not published yet. A whole restore sets it back.
+OPEN_READS_KEY = f"{{{LEADERBOARD_KEY}}}open_reads"
+OPEN_READ_TTL_S = 3600
 LEADERBOARD_KEYS = [
     LEADERBOARD_KEY,
     ENDED_SEASONS_KEY,
     *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved", "reads")),
     READ_COUNT_KEY,
+    OPEN_READS_KEY,
 ]
 # One script halves this many ratings.
 PAGE_ROW_COUNT = 500
@@ -94,23 +98,31 @@ redis.call('INCR', KEYS[2])
 
 # The following scripts take LEADERBOARD_KEYS first.
 LEADERBOARD_PROLOGUE = f"""
-local live, ended_seasons, ending_season, frozen, halved, reads, read_count = unpack(KEYS)
+local live, ended_seasons, ending_season, frozen, halved, reads, read_count, open_reads =
+  unpack(KEYS)
 local function get_rating(score) return math.floor((score or 0) / {TIME_RANGE}) end
 local function make_score(rating, score)
   return string.format('%d', rating * {TIME_RANGE} + score % {TIME_RANGE})
 end
 """
 
-# ARGV: player, score, count of the seasons that the rating has been carried over, read number.
-# Returns 0 if another season has ended since, or a whole restore has undone the read number.
+# ARGV: a random read ID.
+BEGIN_READ_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
+local number = redis.call('INCR', read_count)
+redis.call('HSETEX', open_reads, 'EX', {OPEN_READ_TTL_S}, 'FIELDS', 1, ARGV[1], number)
+"""
+
+# ARGV: player, score, count of the seasons that the rating has been carried over, read ID.
+# Returns 0 if another season has ended since, or a whole restore has undone the read's beginning.
 # A delayed backend's earlier read changes nothing.
 # While a season ends, the next leaderboard gets the change too.
 PUBLISH_RATING_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
 local player, score = ARGV[1], ARGV[2]
-if redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
-if tonumber(redis.call('GET', read_count) or 0) < tonumber(ARGV[4]) then return 0 end
-if tonumber(redis.call('HGET', reads, player) or 0) > tonumber(ARGV[4]) then return 1 end
-redis.call('HSET', reads, player, ARGV[4])
+local number = redis.call('HGET', open_reads, ARGV[4])
+redis.call('HDEL', open_reads, ARGV[4])
+if not number or redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
+if tonumber(redis.call('HGET', reads, player) or 0) > tonumber(number) then return 1 end
+redis.call('HSET', reads, player, number)
 local old_score = redis.call('ZSCORE', live, player)
 if old_score and get_rating(old_score) == get_rating(score) then return 1 end
 redis.call('ZADD', live, score, player)
@@ -340,13 +352,18 @@ class GameBackend:
         keys = [get_player_key(kind, player) for kind in ("inventory", "rating_change")]
         while True:
             season_count = self._apply_ended_seasons(player)
+            # A whole restore that keeps `read_id` also keeps the rating that was read before it.
+            earlier_rating, _ = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
             # Every change of the rating is followed by a read with a higher number.
-            read_number = self._cluster.incr(READ_COUNT_KEY)
+            read_id = secrets.token_urlsafe()
+            self._run_leaderboard_script(BEGIN_READ_SCRIPT, read_id)
             rating, stored_time = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
+            if rating != earlier_rating:
+                continue
             time_unix_s = int(stored_time or default_time_unix_s)
             score = int(rating) * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
             if self._run_leaderboard_script(
-                PUBLISH_RATING_SCRIPT, player, score, season_count, read_number
+                PUBLISH_RATING_SCRIPT, player, score, season_count, read_id
             ):
                 return
 
