@@ -26,7 +26,7 @@ raises its own epoch whenever a member moves or reboots, and two regression scri
 **Cost.** A time between a primary's last write and its successor's first entry is refused, also after a planned handover of an idle shard, but only until the round that archives
 that write: 5 s by default. Most times in an archive of release 0.2 or 0.3 need `--allow-later-writes`.
 
-**Not covered.** If the log never gets another entry, as when the region is lost at that moment, nothing distinguishes the write from a right one. The error is then within one round.
+**Not covered by this fix,** but by [arrival times](#arrival-times). If the log never gets another entry, as when the region is lost at that moment, nothing distinguishes the write from a right one. The error is then within one round.
 Nor does a successor of release 0.4 mark its entry. An object of format version 1 has no window.
 
 **Review.** An independent model reviewer agrees with the fix: each candidacy has a new `Replicator`, so a returning primary marks its entry too, and a reconfiguration does not.
@@ -44,7 +44,27 @@ A better bound for the creation time was rejected: it would cover only the first
 
 **Cost.** After an unmarked timestamp that was ahead but within its window, the times up to that timestamp are refused.
 
-## Open: a planned handover
+## Arrival times
 
-An idle primary's handover still refuses the times since its last write, within that write's round. A successor cannot omit the mark, because a primary that has just resumed may hand over before it logs another entry.
-An empty entry before the handover would confirm the older writes, but makes every idle handover and stop wait for a commit, up to the lease duration if the log is stalled. It was not built.
+Three cases remained: a log without a successor, a successor of release 0.4, and an archive of release 0.1. The mark also refused the times between an idle primary's last write and a planned handover.
+All but the third lack one fact: when the entry really reached the log.
+
+| Rejected without building it | Why |
+|---|---|
+| Distrust the end of every archive, with a second digest after each burst of writes | `backup --once` would have to wait a second for that digest, or a restore right after it would be refused. |
+| Distrust the end only if the archiver sees no leader | A round within the lease of a crashed primary still sees one. |
+| An empty entry before a handover | Every idle handover and stop would wait for a commit. |
+| Report only the arrival of a member's last entry | One late digest would make the timely writes before it uncertain. |
+
+**Fix.** A log node notes the ranges of entries that arrive over 250 ms after their timestamps, and reports them with its extents. The archiver stores those that fewer than two members have received in time,
+because one may share the primary's machine. A write is now distrusted only if it may have arrived after the time. That is rare and exact, so the rule also applies before the end of the archive and before any change of the epoch,
+which the wrong first version above could not afford. Users and settings follow the same rule. An object of release 0.1 is treated like one of release 0.3.
+
+A first version always required two members. The backup model then refused right timestamps whenever one holder was down and the third member lagged, so a sole holder now decides.
+It errs only if it was also suspended with the primary, and its wall clock has not been corrected.
+
+**Tests.** `SuspendedPrimaryTest`, `LateEntriesTest`, `SharedStateTest.LateChangeIsUncertainWithoutAMarkedSuccessor`, `test_time_between_an_idle_primary_and_its_successor_is_restored` and `test_timestamps_of_old_releases_are_trusted_only_on_request`.
+No process test has the first two cases, which need a crash between a commit and the next clock sample.
+
+**Cost.** A log node reads the wall clock once for each entry. What release 0.4 has stored or archived has no arrival times. There, a time after the last write of an epoch or of the archive needs `--allow-later-writes`, within that write's round.
+Most times in an archive of release 0.1 need it too.

@@ -37,6 +37,7 @@ void prune_shard(ShardArchive& shard, Lsn lsn) {
   std::erase_if(shard.spans, [lsn](const LogSpan& span) { return span.end.lsn < lsn; });
   if (!shard.spans.empty()) shard.spans.front().base_lsn = lsn;
   shard.damage.erase_expired(lsn);
+  std::erase_if(shard.late_entries, [lsn](const auto& range) { return range.last_lsn <= lsn; });
 }
 
 }  // namespace

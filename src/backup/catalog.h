@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "base/slot.h"
 #include "log/protocol/entry.h"
+#include "log/protocol/late_entries.h"
 
 namespace keelkv::backup {
 
@@ -75,6 +76,10 @@ struct ShardArchive {
   std::vector<TimeRange> load_periods;
   // Since this time, only a member that is absent or does not vote can have the next entries.
   std::optional<UnixMilliseconds> holder_wait_start = {};
+  // Two members have received each other entry soon after its timestamp. Releases before 0.5 write
+  // no such list.
+  bool lists_late_entries = false;
+  std::vector<log::LateEntries> late_entries = {};
 
   bool exists_at(UnixMilliseconds time) const {
     return time > creation_time && (!removal_time || time < *removal_time);

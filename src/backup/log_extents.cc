@@ -133,6 +133,36 @@ void adopt_latest_log(LogExtents& extents) {
   }
 }
 
+void collect_late_entries(const LogExtents& extents, Lsn base_lsn, log::Position end,
+                          UnixMilliseconds now, std::vector<log::LateEntries>& ranges) {
+  constexpr std::size_t kMaxRangeCount = 64;
+  // A member of an earlier epoch may end with other entries.
+  const auto get_shared_lsn = [&](const log::LogExtent& extent) {
+    return extent.last_epoch >= end.epoch ? extent.last_lsn : extent.commit_lsn;
+  };
+  // Between two of these, no member's arrival time changes.
+  std::set<Lsn> last_lsns{end.lsn};
+  for (const MemberExtent& member : extents.members) {
+    last_lsns.insert(get_shared_lsn(member.extent));
+    for (const log::LateEntries& range : member.extent.late_entries)
+      last_lsns.insert({range.first_lsn - 1, range.last_lsn});
+  }
+  for (const Lsn lsn : last_lsns) {
+    if (lsn <= base_lsn || lsn > end.lsn) continue;
+    std::vector<UnixMilliseconds> times;
+    for (const auto& [address, extent] : extents.members) {
+      if (lsn > get_shared_lsn(extent)) continue;
+      times.push_back(extent.reports_late_entries ? log::find_late_arrival(extent.late_entries, lsn)
+                                                  : now);
+    }
+    if (times.empty()) times.push_back(now);
+    std::ranges::sort(times);
+    const Lsn first_lsn = std::exchange(base_lsn, lsn) + 1;
+    if (const UnixMilliseconds time = times[std::min(times.size(), log::kQuorumSize) - 1]; time != 0)
+      log::add_late_entries({first_lsn, lsn, time}, kMaxRangeCount, ranges);
+  }
+}
+
 Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
                                      const std::optional<log::HoldTrimming>& hold,
                                      std::string_view cluster_id) {

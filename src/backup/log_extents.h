@@ -24,6 +24,12 @@ void adopt_nonvoting_members(LogExtents& extents);
 // committed entry, and may end with uncommitted ones. Does nothing without two sites.
 void adopt_latest_log(LogExtents& extents);
 
+// Appends to `ranges` those of the committed entries in (base_lsn, end.lsn] that fewer than two
+// members have received soon after their timestamps. If only one of `extents` has an entry, that
+// member decides. All were committed by `now`.
+void collect_late_entries(const LogExtents& extents, Lsn base_lsn, log::Position end,
+                          UnixMilliseconds now, std::vector<log::LateEntries>& ranges);
+
 struct ClusterExtents {
   std::map<ShardId, LogExtents> logs;
   // The median of the sites' clocks before and after they listed their logs. Of two sites, they are

@@ -90,28 +90,48 @@ bool may_have_later_write(const log::EntryView& entry, TimeRange window) {
 }
 
 // Finds the writes before a time that a primary may have stamped between its suspension and its
-// next clock samples. A disputed entry follows those, at the latest from the next primary.
+// next clock samples. The members received those late, and they precede a disputed entry, another
+// epoch or the end of the archive.
 class SuspensionFinder {
  public:
-  explicit SuspensionFinder(UnixMilliseconds time) : time_(time) {}
+  // `shard` must outlive the finder.
+  SuspensionFinder(const ShardArchive& shard, UnixMilliseconds time) : shard_(shard), time_(time) {}
 
   void add_entry(const log::EntryView& entry) {
     const UnixMilliseconds timestamp = log::get_entry_time(entry.header);
-    if (log::is_time_disputed(entry)) {
-      if (timestamp >= time_ && needs_more_entries()) first_write_time_ = write_times_.front();
+    // A primary of release 0.4 does not mark its first entry. An epoch also ends at each
+    // reconfiguration, but a short gap leaves no room for a suspension.
+    const bool may_be_takeover = std::exchange(epoch_, entry.header.epoch) != entry.header.epoch &&
+                                 timestamp > last_timestamp_ + kClockToleranceMs;
+    last_timestamp_ = timestamp;
+    if (log::is_time_disputed(entry) || may_be_takeover) {
+      if (timestamp >= time_) distrust_last_writes();
       write_times_.clear();
-      return;
+      if (log::is_time_disputed(entry)) return;
     }
     while (!write_times_.empty() && write_times_.front() < timestamp - kMaxSampleDelayMs)
       write_times_.pop_front();
-    if (timestamp < time_ && contains_write(entry)) write_times_.push_back(timestamp);
+    if (timestamp < time_ && may_have_arrived_later(entry) && contains_write(entry))
+      write_times_.push_back(timestamp);
+  }
+
+  void distrust_last_writes() {
+    if (needs_more_entries()) first_write_time_ = write_times_.front();
   }
 
   bool needs_more_entries() const { return !first_write_time_ && !write_times_.empty(); }
   std::optional<UnixMilliseconds> get_first_write_time() const { return first_write_time_; }
 
  private:
+  bool may_have_arrived_later(const log::EntryView& entry) const {
+    return !shard_.lists_late_entries ||
+           log::find_late_arrival(shard_.late_entries, entry.get_last_lsn()) >= time_;
+  }
+
+  const ShardArchive& shard_;
   const UnixMilliseconds time_;
+  Epoch epoch_ = 0;
+  UnixMilliseconds last_timestamp_ = 0;
   std::deque<UnixMilliseconds> write_times_;
   std::optional<UnixMilliseconds> first_write_time_;
 };
@@ -130,7 +150,7 @@ Status add_later_entries(Archive& archive, const ReplayPlan& plan, Lsn read_lsn,
                         finder.add_entry(entry);
                         return Status();
                       });
-    // Damage after the time must not prevent the restore.
+    // Damage after the time is like the end of the log.
     if (!status) return is_damage(status.error()) ? Status() : status;
   }
   return {};
@@ -156,14 +176,14 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
     base_time = std::max(base_time, object.get_window(catalog).earliest);
   }
   CutFinder finder(time, min_lsn, base_time);
-  SuspensionFinder suspension_finder(time);
+  SuspensionFinder suspension_finder(catalog.shards.at(plan.shard), time);
   std::optional<Lsn> first_unverified_lsn;
   KEELKV_RETURN_IF_ERROR(visit_entries(
       archive, plan.shard, plan.objects, min_lsn, max_lsn,
       [&](const log::EntryView& entry, const LogObject& object) {
         suspension_finder.add_entry(entry);
-        if (!first_unverified_lsn && object.has_valid_window() &&
-            object.window->latest > time + kClockToleranceMs && has_write_of_version_2(entry))
+        if (!first_unverified_lsn && (!object.window || object.has_valid_window()) &&
+            object.get_window(catalog).latest > time + kClockToleranceMs && has_write_of_version_2(entry))
           first_unverified_lsn = entry.header.first_lsn;
         if (log::is_time_disputed(entry)) {
           finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
@@ -174,6 +194,7 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
         return Status();
       }));
   KEELKV_RETURN_IF_ERROR(add_later_entries(archive, plan, max_lsn, suspension_finder));
+  suspension_finder.distrust_last_writes();
   plan.certain_until = suspension_finder.get_first_write_time();
   const CutFinder::Cut cut = finder.get_cut();
   plan.has_unverified_timestamps = first_unverified_lsn && *first_unverified_lsn <= cut.lsn;

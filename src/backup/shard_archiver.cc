@@ -194,6 +194,9 @@ Status ShardArchiver::archive_entries(const LogExtents& extents, UnixMillisecond
     const TimeRange window{span.complete_until, now};
     const LogObject object{span.end.lsn + 1, reader.get_position().lsn, window};
     KEELKV_RETURN_IF_ERROR(dependencies_.archive.write_entries(shard_, object, entries));
+    if (!std::exchange(state.lists_late_entries, true) && span.end.lsn > 0)
+      state.late_entries = {{1, span.end.lsn, now}};
+    collect_late_entries(extents, span.end.lsn, reader.get_position(), now, state.late_entries);
     span.end = reader.get_position();
     track_migration_loads(entries, window, state);
     if (MonotonicClock::now() > deadline) break;

@@ -65,12 +65,16 @@ void confirm_times_before(UnixMilliseconds time, SharedStateHistory& history) {
 void SharedStateFollower::add_snapshot(const control::ClusterMap& map, Lsn lsn) {
   snapshot_ = {lsn, extract_state(map)};
   entries_.clear();
+  epoch_ = 0;
 }
 
 Status SharedStateFollower::add_entry(const log::EntryView& entry) {
   Entry added{.lsn = entry.get_last_lsn(),
               .timestamp = log::get_entry_time(entry.header),
               .is_time_disputed = log::is_time_disputed(entry)};
+  // A controller of release 0.4 does not mark its first entry.
+  const Epoch previous_epoch = std::exchange(epoch_, entry.header.epoch);
+  added.is_time_disputed |= previous_epoch != 0 && previous_epoch != epoch_;
   for (ByteReader reader(entry.get_payload()); !reader.is_at_end();) {
     const std::string_view record = reader.read_string();
     if (record.empty()) continue;
@@ -93,7 +97,8 @@ Status SharedStateFollower::add_entry(const log::EntryView& entry) {
 }
 
 void SharedStateFollower::update_history(const control::ClusterMap& map, Lsn lsn, TimeRange window,
-                                         UnixMilliseconds round_time, SharedStateHistory& history) {
+                                         UnixMilliseconds round_time, std::span<const log::LateEntries> late_entries,
+ SharedStateHistory& history) {
   const std::optional<Snapshot> snapshot = std::exchange(snapshot_, std::nullopt);
   const std::vector<Entry> entries = std::exchange(entries_, {});
   if (!snapshot && entries.empty()) return;
@@ -125,9 +130,10 @@ void SharedStateFollower::update_history(const control::ClusterMap& map, Lsn lsn
     }
     if (entry.changes.empty()) continue;
     const TimeRange times = find_times(entry);
+    const UnixMilliseconds arrival_time = log::find_late_arrival(late_entries, entry.lsn);
     history.changes.push_back(
         {times.earliest, times.latest, convert_changes(entry.changes, settings),
-         entry.is_time_disputed ? std::nullopt : std::optional(window.latest)});
+         entry.is_time_disputed ? std::nullopt : std::optional(arrival_time)});
   }
   // A forced recovery can replace entries that the history has.
   if (auto edits = compute_edits(get_latest_shared_state(history), extract_state(map));

@@ -14,8 +14,10 @@ class SharedStateFollower {
 
   // Moves what was added into `history`. The reader has reached `map` at `lsn`. The entries that
   // `history` lacks were acknowledged within `window`. `round_time` precedes the reader's query.
+  // `late_entries` is the result of collect_late_entries() for them.
   void update_history(const control::ClusterMap& map, Lsn lsn, TimeRange window,
-                      UnixMilliseconds round_time, SharedStateHistory& history);
+                      UnixMilliseconds round_time, std::span<const log::LateEntries> late_entries,
+ SharedStateHistory& history);
 
  private:
   struct Snapshot {
@@ -32,6 +34,7 @@ class SharedStateFollower {
 
   std::optional<Snapshot> snapshot_;
   std::vector<Entry> entries_;
+  Epoch epoch_ = 0;  // This is the epoch of the last entry, or 0 if none follows the snapshot.
 };
 
 }  // namespace keelkv::backup

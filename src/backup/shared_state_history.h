@@ -30,8 +30,8 @@ struct SharedStateChange {
   UnixMilliseconds earliest = 0;
   UnixMilliseconds latest = 0;
   std::vector<SharedStateEdit> edits;
-  // While a later entry can still report that the controller was suspended, this is the end of the
-  // window in which the change was archived.
+  // While a later entry can still report that the controller was suspended, this is the time by
+  // which the log had the change if that was late, and otherwise 0.
   std::optional<UnixMilliseconds> latest_if_suspended = {};
 };
 

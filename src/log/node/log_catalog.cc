@@ -66,7 +66,9 @@ LogExtent LogCatalog::get_extent(ShardId shard) const {
           .last_lsn = log.get_end().lsn,
           .is_voting = service_.is_voting(shard),
           .last_epoch = log.get_end().epoch,
-          .cluster_id = storage_.get_cluster_id()};
+          .cluster_id = storage_.get_cluster_id(),
+          .reports_late_entries = true,
+          .late_entries = log.list_late_entries()};
 }
 
 LogOverview LogCatalog::make_overview(ShardId shard) const {

@@ -2,9 +2,15 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "log/protocol/entry_time.h"
 #include "log/storage/disk_storage.h"
 
 namespace keelkv::log {
+namespace {
+
+constexpr std::size_t kMaxLateRangeCount = 16;
+
+}  // namespace
 
 struct DiskLog::SegmentRead {
   std::string file_name;
@@ -62,7 +68,27 @@ void DiskLog::write_mutation(const decltype(Mutation::change)& change, std::stri
 
 void DiskLog::write_state(std::string_view state) { write_mutation(WriteState{}, state); }
 
+void DiskLog::record_arrival(const EntryView& entry) {
+  const UnixMilliseconds now = get_unix_milliseconds();
+  const Lsn next_lsn = std::exchange(last_arrived_lsn_, entry.get_last_lsn()) + 1;
+  const Lsn first_lsn = entry.header.first_lsn;
+  if (next_lsn < first_lsn)
+    add_late_entries({next_lsn, first_lsn - 1, now}, kMaxLateRangeCount, late_entries_);
+  if (now > get_entry_time(entry.header) + kMaxUndisputedOffsetMs) [[unlikely]]
+    add_late_entries({first_lsn, last_arrived_lsn_, now}, kMaxLateRangeCount, late_entries_);
+}
+
+std::vector<LateEntries> DiskLog::list_late_entries() const {
+  std::vector<LateEntries> ranges = late_entries_;
+  if (last_arrived_lsn_ < get_end().lsn) {
+    add_late_entries({last_arrived_lsn_ + 1, get_end().lsn, get_unix_milliseconds()},
+                     kMaxLateRangeCount, ranges);
+  }
+  return ranges;
+}
+
 void DiskLog::append(const EntryView& entry) {
+  record_arrival(entry);
   has_appended_ = true;
   written_commit_hint_ = get_commit_hint();
   storage_.append_entry(contents_, entry);
@@ -72,10 +98,12 @@ void DiskLog::truncate_after(Lsn lsn) {
   KEELKV_CHECK(lsn >= get_commit_hint(), "truncation at lsn {} would cut committed lsn {}", lsn,
                get_commit_hint());
   history_token_ = std::make_shared<std::monostate>();
+  last_arrived_lsn_ = std::min(last_arrived_lsn_, lsn);
   write_mutation(TruncateEntries{lsn});
 }
 
 void DiskLog::reset(Position start) {
+  last_arrived_lsn_ = std::min(last_arrived_lsn_, start.lsn);
   history_token_ = std::make_shared<std::monostate>();
   write_mutation(ResetEntries{start});
 }

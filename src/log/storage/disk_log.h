@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/protocol/late_entries.h"
 #include "log/protocol/log_storage.h"
 #include "log/storage/log_contents.h"
 #include "log/storage/mutation.h"
@@ -39,6 +40,9 @@ class DiskLog final : public StoredLog {
 
   const LogContents& get_contents() const { return contents_; }
 
+  // Includes the entries that this process has not received one by one.
+  std::vector<LateEntries> list_late_entries() const;
+
   // Precondition: the file is durable, and its entries start at get_end().lsn + 1.
   void append_segment(const AppendSegment& segment) { write_mutation(segment); }
 
@@ -65,6 +69,7 @@ class DiskLog final : public StoredLog {
  private:
   struct SegmentRead;
 
+  void record_arrival(const EntryView& entry);
   void write_mutation(const decltype(Mutation::change)& change, std::string_view body = {});
   Result<std::string> complete_read(const SegmentRead& request, Result<std::string> entries);
 
@@ -72,6 +77,8 @@ class DiskLog final : public StoredLog {
   LogContents& contents_;
   std::uint64_t corrupt_snapshot_file_id_ = 0;
   Lsn written_commit_hint_ = contents_.get_manifest().commit_hint;
+  std::vector<LateEntries> late_entries_;
+  Lsn last_arrived_lsn_ = 0;  // `late_entries_` covers the log up to this LSN.
   bool has_appended_ = false;  // Each tick resets this.
   // It is replaced when entries are discarded, which cancels the reads that are in progress.
   std::shared_ptr<std::monostate> history_token_ = std::make_shared<std::monostate>();

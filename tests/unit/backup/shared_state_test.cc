@@ -19,12 +19,12 @@ class SharedStateTest : public testing::Test {
   // A negative `timestamp` is disputed.
   void add_empty_entry(UnixMilliseconds timestamp) {
     const std::string entry =
-        log::encode_entry(1, ++lsn_, timestamp, std::array{std::string_view()});
+        log::encode_entry(epoch_, ++lsn_, timestamp, std::array{std::string_view()});
     ASSERT_TRUE(follower_.add_entry(*log::parse_entry(entry)));
   }
 
   void end_round(TimeRange window) {
-    follower_.update_history(map_, lsn_, window, window.latest, history_);
+    follower_.update_history(map_, lsn_, window, window.latest, late_entries_, history_);
   }
 
   std::string describe_user(UnixMilliseconds time) const {
@@ -36,6 +36,8 @@ class SharedStateTest : public testing::Test {
 
   control::ClusterMap map_;
   Lsn lsn_ = 0;
+  Epoch epoch_ = 1;
+  std::vector<log::LateEntries> late_entries_;
   SharedStateFollower follower_;
   SharedStateHistory history_;
 };
@@ -75,6 +77,7 @@ TEST_F(SharedStateTest, WrongTimestampAndTrimmedEntriesMakeTheirWindowUncertain)
 }
 
 TEST_F(SharedStateTest, DisputedEntryMakesThePrecedingSecondUncertainWithinItsWindow) {
+  late_entries_ = {{1, 2, 7000}};
   set_rules("on", 1000);
   set_rules("off", 4000);
   add_empty_entry(4100);
@@ -87,9 +90,29 @@ TEST_F(SharedStateTest, DisputedEntryMakesThePrecedingSecondUncertainWithinItsWi
 }
 
 TEST_F(SharedStateTest, LaterEntryOfTheSamePrimaryConfirmsATimestamp) {
+  late_entries_ = {{1, 1, 7000}};
   set_rules("on", 1000);
   for (const UnixMilliseconds timestamp : {1100, 3000, -6000, 6100}) add_empty_entry(timestamp);
   end_round({0, 7000});
+  EXPECT_EQ(describe_user(2000), "on");
+}
+
+TEST_F(SharedStateTest, LateChangeIsUncertainWithoutAMarkedSuccessor) {
+  late_entries_ = {{1, 1, 3000}};
+  set_rules("on", 1000);
+  end_round({0, 5000});
+  EXPECT_EQ(describe_user(2000), "uncertain after 1000");
+  ++epoch_;
+  add_empty_entry(6000);
+  end_round({5000, 7000});
+  EXPECT_EQ(describe_user(2000), "uncertain after 1000");
+  EXPECT_EQ(describe_user(3001), "on");
+}
+
+TEST_F(SharedStateTest, TimelyChangeIsCertainBeforeATakeover) {
+  set_rules("on", 1000);
+  add_empty_entry(-4000);
+  end_round({0, 5000});
   EXPECT_EQ(describe_user(2000), "on");
 }
 
