@@ -53,3 +53,8 @@ Its reads of deadlines now run with `read_mode = "lease"`, and the default mode 
 would keep them where only wall clocks disagree; the samples of a shard carry no such time.
 
 The first fix also [lost the messages of clients that close at once](disconnect-loses-waiting-publish.md).
+
+## The node's own state
+
+`INFO`, `MEMORY STATS`, `PUBSUB` and `SUBSCRIBE` needed only the lease, so a resumed node still answered them. They now wait for the same evidence, as does a transaction without a data command.
+A `default` user without a password is exempt on a node without peer TLS, so that `INFO` keeps working in an outage. **Test:** the scripts that share `resumed_node.py`. **Cost:** a round trip to a log node for each batch of such commands.

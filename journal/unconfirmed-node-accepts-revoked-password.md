@@ -12,7 +12,9 @@
 | The peer port, with `--config` as `backup` and `quarantine` take it | Chosen. Whoever has that credential can already read and write every log. |
 | The same, as an automatic fallback | Without peer TLS, the tool would seem to accept a revoked password. |
 
-A `default` user without a password keeps the old path, so local clusters need no option. A cut-off node does not notice that such a user has since got a password, and shows `status` and `INFO` to everyone as before.
+A `default` user without a password keeps the old path, so local clusters need no option. A cut-off node does not notice that such a user has since got a password.
+With peer TLS, it therefore no longer takes that path (`test_cut_off_node_with_peer_tls_refuses_a_formerly_open_default`). Without peer TLS, the peer port already gives anyone the status, a forced recovery and every key.
+Acknowledging the first password only once every node has it was rejected: a restarted node knows no stored user.
 
 The first version also refused `status` during an installation with one log node missing, which `test_cluster_command.py` found. A node that sees two empty sites and no trace of a cluster has nothing to reveal or recover, and accepts `password_file`.
 
@@ -39,9 +41,12 @@ Counting the majority only while a node reaches the log of one of its shards was
 
 **Test.** `security/node_of_earlier_cluster_keeps_users`. Its first version sent `AUTH`, and passed without the fix: such a node's round takes longer than `AUTH` waits, but renews the lease.
 
+Nodes that resumed together could still confirm each other before those reports. A node whose lease has ended now counts a majority of data nodes only after 3 s (`security/nodes_of_earlier_cluster_resume_together`).
+That delays its return by as much during an outage of the system log. A node whose clocks were stopped still has its lease. Delaying its rounds too would refuse `AUTH` at the start of every such outage.
+
 ## Review
 
 An independent model reviewer agrees with the choice of the peer port. The gap for a `default` user without a password has a fix that the entry omits: always require `--config` for a forced recovery on an unconfirmed node.
 That would leave only `status` and `INFO`, but would break the documented command of every cluster without a password, and would protect nothing without peer TLS.
 
-Nodes of an earlier cluster could wait for the log nodes' status before they ask each other. That only narrows the gap: if no log node answers, they cannot be told from nodes in an outage of the system log, which must keep serving.
+If no log node answers, nodes of an earlier cluster cannot be told from nodes in an outage of the system log, which must keep serving.

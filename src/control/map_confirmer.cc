@@ -13,6 +13,8 @@ constexpr Duration kMinRoundInterval = 2ms;
 constexpr Duration kMinRoundIntervalPerDataNode = 5ms;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kDataNodeTimeout = 1s;
+// A node reconnects to the log nodes, and has their status, within this time.
+constexpr Duration kLogStatusDelay = 3s;
 constexpr std::size_t kMaxTargetCount = 64;
 
 // Returns whether the log nodes of two sites have last reported another cluster than `map`'s.
@@ -155,6 +157,18 @@ void MapConfirmer::handle_log_end(const log::LogEnd& log_end) {
                                                            : finish_query(std::nullopt);
 }
 
+// Nodes that return together after their leases have ended may be left over from an earlier
+// cluster, which only the log nodes can tell them.
+bool MapConfirmer::awaits_log_status() {
+  const MonotonicTime now = host_.get_time();
+  if (confirmed_round_.number == 0 || now < confirmed_round_.start_time + kUserLeaseDuration)
+    return false;
+  // An earlier majority may have been lost again before this node had reached a log node.
+  if (now - std::exchange(last_majority_time_, now) > kUserLeaseDuration / 2)
+    first_majority_time_ = now;
+  return now < first_majority_time_ + kLogStatusDelay;
+}
+
 void MapConfirmer::query_data_nodes() {
   struct Query {
     std::size_t pending_count = 0;
@@ -174,7 +188,8 @@ void MapConfirmer::query_data_nodes() {
       const bool has_majority = is_data_node_majority(system_log_.get_map(), query->answered_nodes);
       query->is_finished = has_majority || --query->pending_count == 0;
       if (!query->is_finished) return;
-      finish_query(has_majority ? std::optional(query->highest_position) : std::nullopt);
+      const bool is_confirmed = has_majority && !awaits_log_status();
+      finish_query(is_confirmed ? std::optional(query->highest_position) : std::nullopt);
     };
     host_.send_request(node, MapPositionQuery{system_log_.get_map().cluster.id}, kDataNodeTimeout,
                        record_answer);

@@ -54,6 +54,8 @@ class MapConfirmer {
   // Shortens the lease by the time that the local clock has missed, as that of a suspended VM does.
   void account_for_missed_time(const std::map<std::string, MonotonicTime>& node_times);
   void end_lease_of_replaced_cluster(MonotonicTime now);
+  // Call this whenever a majority of the data nodes has answered.
+  bool awaits_log_status();
   void query_data_nodes();
   // Ends the query of `last_round_`, with the position that this node must apply.
   void finish_query(std::optional<log::Position> target);
@@ -77,6 +79,9 @@ class MapConfirmer {
   // The first and the last of the rounds that have failed since one found a target.
   std::optional<Round> first_failed_round_;
   Round last_failed_round_;
+  // A majority of the data nodes has answered during this period, in which the node had no lease.
+  MonotonicTime first_majority_time_;
+  MonotonicTime last_majority_time_;
 };
 
 }  // namespace keelkv::control

@@ -62,6 +62,7 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   get_log_client().set_cluster_version(state_.topology->cluster_version);
   get_log_client().set_cluster_id(state_.topology->cluster_id);
   user_directory_.set_users(state_.users);
+  user_directory_.set_has_peer_tls(get_node().configuration.security.peer_tls.has_value());
   user_directory_.set_awaits_creation(state_.topology->awaits_creation);
   links_.apply_topology();
   get_endpoint_streams().apply_topology(state_.topology);

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Connection, run_keelkv
+from harness.certificates import CertificateAuthority
 from harness.resp import ReplyError
 
 
@@ -32,3 +33,23 @@ def test_cut_off_node_refuses_the_replaced_password_of_default(cluster, password
     result = run_keelkv("cluster", "status", *arguments, check=False)
     assert result.returncode == 1
     assert "--config FILE" in result.stderr
+
+
+def test_cut_off_node_with_peer_tls_refuses_a_formerly_open_default(start_cluster, tmp_path):
+    authority = CertificateAuthority(tmp_path / "certificates")
+    certificate_file, key_file = authority.issue_certificate("node")
+    cluster = start_cluster(
+        settings={
+            "security.peer_tls.ca_file": authority.certificate_file,
+            "security.peer_tls.certificate_file": certificate_file,
+            "security.peer_tls.key_file": key_file,
+        }
+    )
+    address = cluster.get_node("data-c1")["address"]
+    with Connection(cluster.get_node("data-a1")["address"]) as administrator:
+        cluster.isolate_site("c")
+        administrator.execute("ACL", "SETUSER", "default", "resetpass", ">secret")
+    with Connection(address) as client:
+        for command in ("INFO", "KEELKV STATUS", "KEELKV FORCE-RECOVER SYSTEM"):
+            with pytest.raises(ReplyError, match="^CLUSTERDOWN"):
+                client.execute(*command.split())

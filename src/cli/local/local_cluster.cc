@@ -245,7 +245,7 @@ Result<Json> LocalCluster::collect_status() const {
     if (node.role != NodeRole::kData || !status.pid || status.is_paused) continue;
     queries.push_back(std::async(std::launch::async, [&]() -> Result<Json> {
       // A node that cannot confirm its users accepts no password. Release 0.4 has only that way.
-      if (!credentials.password.empty()) {
+      if (!credentials.password.empty() || directory_.get_configuration().security.peer_tls) {
         KEELKV_ASSIGN_OR_RETURN(
             const io::PeerContext context,
             config::make_peer_context(directory_.get_configuration(), {.name = "operator"}));

@@ -25,17 +25,16 @@ bool accesses_data(const CommandSpec& spec) {
          spec.has_flag(commands::kPubSub | commands::kAdmin);
 }
 
-// The other commands only concern the client's own connection.
-bool shows_node_state(const CommandSpec& spec) {
-  return (spec.categories & (commands::kConnectionCategory | commands::kTransactionCategory)) == 0;
-}
-
 bool is_hello_without_credentials(const CommandSpec& spec, commands::Arguments arguments) {
   const auto is_auth = [](std::string_view word) { return commands::is_keyword(word, "auth"); };
   return spec.name == "hello" && std::ranges::none_of(arguments, is_auth);
 }
 
 }  // namespace
+
+bool shows_node_state(const CommandSpec& spec) {
+  return (spec.categories & (commands::kConnectionCategory | commands::kTransactionCategory)) == 0;
+}
 
 bool lists_shards(const CommandSpec& spec) {
   return spec.name == "cluster|slots" || spec.name == "cluster|shards" ||
@@ -87,7 +86,7 @@ ClientAuthorization::Decision ClientAuthorization::decide_request(
     const std::string_view name =
         is_diagnosis && spec.has_flag(commands::kNoAuth) ? arguments[2] : user_name_;
     const bool is_optional =
-        is_diagnosis && (is_public_user(name) || directory_.awaits_creation() ||
+        is_diagnosis && (may_diagnose_unconfirmed(name) || directory_.awaits_creation() ||
                          reach_injection_point("bug_authenticate_unconfirmed_user"));
     if (std::exchange(needs_outcome_, false)) {
       return was_confirmed_ || is_optional ? Decision::kProceed : Decision::kRefuse;
@@ -103,7 +102,7 @@ ClientAuthorization::Decision ClientAuthorization::decide_request(
     return Decision::kProceed;
   }
   const bool needs_lease = transaction_flags || accesses_data(spec) || lists_shards(spec) ||
-                           (shows_node_state(spec) && !is_public_user(user_name_));
+                           (shows_node_state(spec) && !may_diagnose_unconfirmed());
   if (now < next_renewal_time_) return needs_lease ? Decision::kRefuse : Decision::kProceed;
   confirmation_timeout_ = needs_lease ? kAccessTimeout : kDiagnosisTimeout;
   return Decision::kConfirm;

@@ -14,13 +14,16 @@ namespace keelkv::server {
 // The command waits until this node has every change of users, settings and placement that was
 // acknowledged before it arrived.
 inline constexpr std::uint32_t kNeedsConfirmation = 1U << 29;
-// If that fails, the command still runs for a default user that needs no password, because it
-// repairs such a failure. Other operators use the peer port; see AdminService.
+// If that fails, the command still runs for a default user that needs no password on a node without
+// peer TLS, because it repairs such a failure. Other operators use the peer port; see AdminService.
 inline constexpr std::uint32_t kAllowUnconfirmed = 1U << 30;
 
 // Returns whether the reply tells a client which shards exist. Such a command needs the lease, so
 // that it lists every shard that has taken slots.
 bool lists_shards(const commands::CommandSpec& spec);
+
+// Returns false for a command that only concerns the client's own connection.
+bool shows_node_state(const commands::CommandSpec& spec);
 
 class ClientAuthorization {
  public:
@@ -60,6 +63,8 @@ class ClientAuthorization {
   // `transaction_flags` is set for EXEC, to the union of the flags of the queued commands.
   Decision decide_request(const commands::CommandSpec& spec, commands::Arguments arguments,
                           std::optional<std::uint32_t> transaction_flags, MonotonicTime now);
+  // Returns whether the client may see the node's state even if the users are outdated.
+  bool may_diagnose_unconfirmed() const { return may_diagnose_unconfirmed(user_name_); }
   // After kConfirm, returns how long the request may wait.
   Duration get_confirmation_timeout() const { return confirmation_timeout_; }
   void record_confirmation(bool is_confirmed, MonotonicTime now);
@@ -67,6 +72,9 @@ class ClientAuthorization {
  private:
   // Returns whether `name` is the default user, and the last known users admit everyone as that.
   bool is_public_user(std::string_view name) const;
+  bool may_diagnose_unconfirmed(std::string_view name) const {
+    return !directory_.has_peer_tls() && is_public_user(name);
+  }
   void set_user(const User* user);
 
   const UserDirectory& directory_;

@@ -28,6 +28,10 @@ class UserDirectory {
   bool awaits_creation() const { return awaits_creation_; }
   void set_awaits_creation(bool awaits_creation) { awaits_creation_ = awaits_creation; }
 
+  // Without peer TLS, the peer port lets anyone diagnose and recover the node.
+  bool has_peer_tls() const { return has_peer_tls_; }
+  void set_has_peer_tls(bool has_peer_tls) { has_peer_tls_ = has_peer_tls; }
+
   // The users have every change that was acknowledged before `time`. A time before the previous one
   // shortens the lease.
   void record_confirmation(MonotonicTime time) {
@@ -41,6 +45,7 @@ class UserDirectory {
   MonotonicTime lease_end_ = MonotonicTime::min();
   MonotonicTime confirmed_time_ = MonotonicTime::min();
   bool awaits_creation_ = false;
+  bool has_peer_tls_ = false;
   std::shared_ptr<const UserTable> users_;
   const Duration lease_duration_;
 };

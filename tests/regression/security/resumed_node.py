@@ -3,7 +3,8 @@
 1. The user `game` has connections to a replica and to its site address.
 2. Suspend that data node, with its clocks stopped. In the control, its clocks keep running.
 3. Delete the user through another site. After the acknowledgement, write `secret`.
-4. The user's connections send GET, SET and PUBLISH, and the node resumes. None may succeed.
+4. The user's connections send reads, writes, INFO and Pub/Sub commands, and the node resumes.
+   None may succeed.
 5. The user's subscribers and its blocked XREAD must get nothing from after the acknowledgement.
 """
 
@@ -35,6 +36,10 @@ def delete_user_during_suspension(isolates_site=False, kills_log_node=False, res
             (site_address, "GET", "secret"),
             (site_address, "SET", "written", 1),
             (replica["address"], "PUBLISH", "channel", 1),
+            (replica["address"], "INFO"),
+            (replica["address"], "MEMORY", "STATS"),
+            (replica["address"], "PUBSUB", "CHANNELS"),
+            (site_address, "SUBSCRIBE", "channel"),
         ]
         connections = [Connection(request[0]) for request in requests]
         waiting_requests = [
