@@ -50,15 +50,22 @@ It checks again after the swap of the control entry, because that entry is empty
 If `maxmemory`, `proto-max-bulk-len` or `client-query-buffer-limit` (or `large-command-timeout`, found later) had been lowered since the time, `--replace` emptied the cluster and then failed at each repetition, because the settings came last.
 The tool now first gives each the highest of its current, default and archived values. The archived value alone can be below the archived data, and the default alone below a value that the operator has raised for the restore.
 **Test:** `backup/later_setting_fails_restore_after_deletion`. **Cost:** seven more requests, and an aborted restore leaves the limits raised. With `--keep-users`, the tool changes no setting.
-A user that lacks a right, such as `@scripting`, is still noticed only after the deletion.
 
-## Open: the status does not show the lock
+## A missing right failed it after the deletion
 
-`cluster status --check` succeeds while an interrupted restore refuses clients (`backup/locked_cluster_looks_healthy`). Two designs were examined, and neither was built. A copy knows only that it has slot entries,
-which a healthy live migration also has for days, so it would have to decode the control entry and report its phase. The command-line tool could read that entry, but would then need `MIGRATION` and a serving slot 0 for every status.
+A user without `@scripting` emptied the cluster before its first `NOPERM`. `BEGIN ... RESTORE` now checks the rights for every command of a load, and the tool probes `ACL SETUSER` with an invalid rule.
+`ACL DRYRUN` was rejected because it is itself a right. **Test:** `test_missing_right_is_noticed_before_the_deletion`. **Cost:** a user needs those rights even if the archive has no value of such a type, as the manual already said.
 
-## Open: a stalled run locks the slots again
+## The status did not show the lock
 
-A shard refuses only the `BEGIN` of the last migration that has ended. An independent model tester paused a run just before its `BEGIN` requests, aborted it, and repeated the restore, whose end replaced that ID.
-The first run then locked every slot and exited, and no control entry named its lock: 1,000 of 1,000 writes got `MIGRATING`. No data was lost. No fix was built.
-The fix to try is the run's number in `BEGIN`, which a shard refuses at or below the highest that has ended. `backup/stalled_restore_locks_slots_after_later_one` is an expected failure.
+`cluster status --check` succeeded while an interrupted restore refused clients (`backup/locked_cluster_looks_healthy`). A copy knows only that it has slot entries,
+which a healthy live migration also has for days, so the primary of slot 0 now reads the phase in the control entry, and reports a restore as a problem, also a running one.
+The command-line tool could read that entry, but would then need `MIGRATION` and a serving slot 0 for every status.
+
+## A stalled run locked the slots again
+
+A shard refused only the `BEGIN` of the last migration that has ended. An independent model tester paused a run just before its `BEGIN` requests, aborted it, and repeated the restore, whose end replaced that ID.
+The first run then locked every slot and exited, and no control entry named its lock: 1,000 of 1,000 writes got `MIGRATING`. No data was lost.
+
+**Fix.** A shard keeps the IDs of about 750 earlier migrations. The run's number in `BEGIN` was rejected: it changes the command, and would not cover a live migration, which has none.
+**Tests:** `backup/stalled_restore_locks_slots_after_later_one` and `test_begin_is_refused_after_later_migrations_have_ended`. A shard that was added after the abort knows no such ID.

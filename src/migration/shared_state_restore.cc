@@ -145,6 +145,9 @@ SharedStateRestore::SharedStateRestore(RestoreLock& lock, backup::UsersAndSettin
 }
 
 Status SharedStateRestore::check_users() {
+  // The temporary user is created only after the deletion. The invalid rule changes nothing.
+  const Status probe = set_user(lock_.get_client(), kTemporaryUserPrefix, "invalid-rule");
+  if (!probe && probe.error().message.contains("NOPERM")) return probe;
   KEELKV_ASSIGN_OR_RETURN(const Table users, read_users(lock_.get_client()));
   for (const auto& [name, rules] : users) {
     const auto archived = archived_.users.find(name);

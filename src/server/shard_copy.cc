@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "control/control_plane.h"
+#include "server/executor/migration_commands.h"
 #include "server/client_port.h"
 #include "server/memory/replay_memory_guard.h"
 #include "store/database_state.h"
@@ -163,6 +164,8 @@ control::CopyStatus ShardCopy::get_status() {
                        : port_.get_listener_problem();
   if (shard_.get_rebuilder().is_unloaded()) status.problem = kUnloadedProblem;
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
+  if (status.problem.empty() && status.role == control::CopyRole::kPrimary && !shard_.is_offloaded())
+    status.problem = describe_restore_lock(shard_.get_database());
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
   if (status.role == control::CopyRole::kPrimary) status.load = port_.get_load_sampler().get_load();
   status.load.worker_index = port_.get_worker().get_index();

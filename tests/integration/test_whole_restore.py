@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import REPOSITORY_ROOT, Connection, ReplyError
+from harness import REPOSITORY_ROOT, Connection, ReplyError, wait_until
 from harness.backup import count_keys, delete_parity, run_backup_once, run_tool, write_keys
 from released_formats import dataset
 from test_import_export import LIBRARY
@@ -106,7 +106,12 @@ def test_killed_restore_refuses_clients_across_a_failover_until_it_is_repeated(
     old_node = target.wait_for_primary()["node"]
     target.kill_nodes(old_node)
     target.start_nodes(old_node)
-    target.wait_until_healthy()
+
+    def reports_only_the_lock():
+        problems = target.get_status()["problems"]
+        return len(problems) == 1 and "restore --abort" in problems[0]["message"]
+
+    wait_until(reports_only_the_lock, "the lock is the only problem")
     requests = [payment, ("SET", "key", 1), ("FLUSHTOKENS",), ("GET", "{p}:gold")]
     assert list_error_codes(target, *requests) == ["MIGRATING"] * 3 + ["LOADING"]
     refusal = run_tool("migration", "abort", "--address", target.address, check=False)
@@ -192,6 +197,36 @@ def test_new_cluster_gets_the_users_and_settings_of_the_time(start_cluster, arch
         assert primary.execute("FLUSHALL") == "OK"
 
 
+def test_missing_right_is_noticed_before_the_deletion(cluster, archive, tmp_path):
+    restore_time = record_time()
+    run_backup_once(cluster, archive)
+    (tmp_path / "password").write_text("tool-secret")
+    credentials = ("--user", "tool", "--password-file", tmp_path / "password")
+    for rule in ("-@scripting", "-restore", "-acl|setuser"):
+        rules = ("reset", "on", ">tool-secret", "~*", "+@all", rule)
+        execute_on_primary(cluster, ("ACL", "SETUSER", "tool", *rules), ("SET", "key", 1))
+        refusal = repair_keys(archive, cluster, restore_time, *credentials, check=False)
+        assert refusal.returncode == 1 and "NOPERM" in refusal.stderr
+        assert execute_on_primary(cluster, ("INCR", "key")) == [2]
+
+
+def test_begin_is_refused_after_later_migrations_have_ended(cluster):
+    for migration_id in (1, 2, 3):
+        commands = (("BEGIN", "key", migration_id, "RESTORE"), ("END", "key", migration_id, "KEEP"))
+        assert list_error_codes(cluster, *(("MIGRATION", *c) for c in commands)) == [None, None]
+    begins = [("MIGRATION", "BEGIN", "key", migration_id, "RESTORE") for migration_id in (1, 2, 3)]
+    assert list_error_codes(cluster, *begins, ("SET", "key", 1)) == [*["FENCED"] * 3, None]
+
+
+def test_time_between_an_idle_primary_and_its_successor_is_restored(cluster, archive):
+    execute_on_primary(cluster, ("SET", "key", 1))
+    restore_time = record_time()
+    cluster.terminate_node(cluster.wait_for_primary()["node"])
+    execute_all(cluster, ("SET", "later", 1))
+    run_backup_once(cluster, archive)
+    assert "has 1 keys" in run_tool("restore", *archive, "--check", "--time", restore_time).stdout
+
+
 def test_user_of_the_tool_stays_and_no_user_loses_its_password(cluster, archive, tmp_path):
     execute_on_primary(cluster, ("ACL", "SETUSER", "game", "on", "nopass", "+get"))
     restore_time = record_time()
@@ -233,10 +268,14 @@ def test_released_archive_has_its_tokens_and_says_that_it_lacks_users(cluster, t
         dataset.check_tokens(cluster)
 
 
-def test_timestamps_of_release_0_3_are_trusted_only_on_request(tmp_path):
-    archive = extract_released_archive("0.3.0", tmp_path)
-    # This is a second before the end of the window of the archive's log objects.
-    arguments = ["restore", *archive, "--check", "--time", "2027-01-09T05:31:45.121Z"]
+# Each time is about a second before the end of the window of the archive's log objects.
+@pytest.mark.parametrize(
+    ("release", "restore_time"),
+    [("0.1.0", "2027-01-08T00:21:51.400Z"), ("0.3.0", "2027-01-09T05:31:45.121Z")],
+)
+def test_timestamps_of_old_releases_are_trusted_only_on_request(tmp_path, release, restore_time):
+    archive = extract_released_archive(release, tmp_path)
+    arguments = ["restore", *archive, "--check", "--time", restore_time]
     refusal = run_tool(*arguments, check=False)
     assert refusal.returncode == 1 and "before the upgrade to release 0.4" in refusal.stderr
     assert "The archive has" in run_tool(*arguments, "--allow-later-writes").stdout

@@ -6,6 +6,7 @@
 #include "commands/argument_parsing.h"
 #include "commands/help.h"
 #include "server/executor/client_environment.h"
+#include "store/database_state.h"
 #include "store/keyspace_reader.h"
 #include "store/migrating_slots.h"
 
@@ -15,8 +16,14 @@ namespace {
 using namespace commands;
 
 constexpr std::string_view kControlEntryName = "migration-control:1";
+// In this slot, it has a migration::Control, which starts with the phase.
+constexpr Slot kControlSlot = 0;
+constexpr std::uint8_t kFirstRestorePhase = 7;
 // This metadata entry holds the ID of the last migration that ended on the shard.
 constexpr std::string_view kEndedMigrationName = "migration-ended:1";
+// This one holds the IDs of earlier ones, each between two spaces, and the latest last.
+constexpr std::string_view kEarlierMigrationsName = "migration-ended-earlier:1";
+constexpr std::size_t kMaxEarlierMigrationsBytes = 16 * kKiB;
 // The value of an idempotency token never starts with this byte.
 constexpr char kEntryPrefix = 0;
 
@@ -239,16 +246,51 @@ bool parse_restore_option(const CommandContext& context) {
   return true;
 }
 
+// A restore deletes the cluster's keys before it executes any of these commands.
+void check_restore_permissions(const CommandContext& context) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"append", "function|flush", "function|load", "hpexpireat", "hset", "migration|acquire",
+       "migration|apply", "migration|load", "migration|read", "migration|reset", "pexpireat",
+       "rename", "restore", "rpush", "sadd", "script|flush", "script|load", "time", "tokenset",
+       "unlink", "xadd", "xclaim", "xdel", "xgroup|create", "xgroup|createconsumer", "xsetid",
+       "xtrim", "zadd"});
+  constexpr std::size_t kArgumentCount = 8;
+  const std::vector<std::string_view> arguments(kArgumentCount, context.arguments[kKeyIndex]);
+  for (const std::string_view name : kNames) {
+    const CommandSpec& spec = *context.environment.get_command_table().find_command(name);
+    if (const auto error = context.environment.check_permissions(spec, arguments))
+      throw_error("{}, which a whole restore needs", *error);
+  }
+}
+
+bool has_ended(store::Transaction& transaction, std::string_view migration_id) {
+  if (transaction.open_metadata(kEndedMigrationName).get_string() == migration_id) return true;
+  const store::Key earlier = transaction.open_metadata(kEarlierMigrationsName);
+  return earlier.get_string().contains(fmt::format(" {} ", migration_id));
+}
+
+// A stalled process can send its BEGIN after any number of later migrations.
+void record_end(store::Transaction& transaction, std::string_view migration_id) {
+  if (has_ended(transaction, migration_id)) return;
+  store::Key ended = transaction.open_metadata(kEndedMigrationName);
+  const std::string previous_id(ended.get_string());
+  transaction.set_string(ended, migration_id);
+  if (previous_id.empty()) return;
+  store::Key earlier = transaction.open_metadata(kEarlierMigrationsName);
+  std::string ids = fmt::format("{} {} ", earlier.get_string(), previous_id);
+  ids.erase(0, ids.size() - std::min(ids.size(), kMaxEarlierMigrationsBytes));
+  transaction.set_string(earlier, ids);
+}
+
 void execute_begin(CommandContext& context) {
   const bool accepts_keys = parse_restore_option(context);
   store::Transaction& transaction = context.transaction;
   const std::uint64_t migration_id = parse_number(context, kMigrationIdIndex);
   SlotEntry entry(context);
   if (entry.has_requested_migration()) return context.reply.write_ok();
-  if (transaction.open_metadata(kEndedMigrationName).get_string() ==
-      context.arguments[kMigrationIdIndex]) {
+  if (has_ended(transaction, context.arguments[kMigrationIdIndex]))
     throw_error("FENCED migration {} has ended", migration_id);
-  }
+  if (accepts_keys) check_restore_permissions(context);
   if (const std::uint64_t key_count = store::KeyspaceReader(transaction).count_keys();
       key_count > 0 && !accepts_keys) {
     throw_error("ERR a live migration needs an empty cluster, but a shard has {} keys", key_count);
@@ -333,10 +375,7 @@ void execute_end(CommandContext& context) {
     if (discards_keys) entry.delete_keys();
     entry.delete_entry();
   }
-  store::Key ended = context.transaction.open_metadata(kEndedMigrationName);
-  if (ended.get_string() != context.arguments[kMigrationIdIndex]) {
-    context.transaction.set_string(ended, context.arguments[kMigrationIdIndex]);
-  }
+  record_end(context.transaction, context.arguments[kMigrationIdIndex]);
   context.reply.write_ok();
 }
 
@@ -379,6 +418,16 @@ std::optional<std::vector<ReplicatedCommand>> find_replicated_commands(const Com
   if (spec.handler != execute_in_sequence<false> || arguments.size() == kFirstAppliedIndex)
     return std::nullopt;
   return split_commands(arguments.subspan(kFirstAppliedIndex));
+}
+
+std::string describe_restore_lock(store::Database& database) {
+  const store::Entry* const control = database.get_state().keyspace.find(
+      store::locate_key(store::kFirstTokenTable + kControlSlot, kControlEntryName));
+  if (control == nullptr || control->get_string().size() < 2 ||
+      static_cast<std::uint8_t>(control->get_string()[1]) < kFirstRestorePhase)
+    return {};
+  return "a whole restore has locked the cluster, which refuses writes. If it no longer runs, "
+         "repeat it, or run `keelkv restore --abort`";
 }
 
 store::KeyName make_migration_entry_key(Arguments arguments) {

@@ -10,6 +10,10 @@
 #include "commands/command_spec.h"
 #include "store/key_name.h"
 
+namespace keelkv::store {
+class Database;
+}
+
 namespace keelkv::server {
 
 std::span<const commands::CommandSpec> get_migration_commands();
@@ -26,5 +30,8 @@ struct ReplicatedCommand {
 std::optional<std::vector<ReplicatedCommand>> find_replicated_commands(
     const commands::CommandSpec& spec, commands::Arguments arguments);
 store::KeyName make_migration_entry_key(commands::Arguments arguments);
+
+// Returns a problem for the status if `database` has the control entry of a whole restore.
+std::string describe_restore_lock(store::Database& database);
 
 }  // namespace keelkv::server

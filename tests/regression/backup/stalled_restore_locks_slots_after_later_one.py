@@ -15,8 +15,6 @@ from regression.migration.sources import call_pipelined, get_key_slot
 from regression.scenario import EXECUTABLE, IS_CONTROL, Connection, SetupError, run_keelkv, run_main
 from regression.support.cluster_helpers import SmallCluster, call_checked
 
-KNOWN_ISSUE = "a shard refuses only the BEGIN of the last restore that has ended"
-IS_RACE_DEPENDENT = True
 KEYS = [f"key{index}" for index in range(1000)]
 FIRST_SLOT_KEY = next(key for key in map(str, itertools.count()) if get_key_slot(key) == 0)
 
