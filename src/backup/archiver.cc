@@ -406,9 +406,10 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   const TimeRange window{catalog_.complete_until, cluster.end_time + 1};
   update_shard_list(catalog_, map_, window);
   std::vector<log::LateEntries> late_entries;
-  collect_late_entries(extents, catalog_.shared_state.lsn, round_map_.position, window.latest, late_entries);
-  round_map_.shared_state.update_history(map_, round_map_.position.lsn, window, cluster.start_time, late_entries,
-                                         catalog_.shared_state);
+  collect_late_entries(extents, catalog_.shared_state.lsn, round_map_.position, window.latest,
+                       late_entries);
+  round_map_.shared_state.update_history(map_, round_map_.position.lsn, window, cluster.start_time,
+                                         late_entries, catalog_.shared_state);
   merge_changes_before(catalog_.shared_state, catalog_.expired_before);
   return round_map_.watermark.advance_time(extents, cluster.start_time, round_map_.position.lsn,
                                            catalog_.complete_until);

@@ -158,7 +158,8 @@ void collect_late_entries(const LogExtents& extents, Lsn base_lsn, log::Position
     if (times.empty()) times.push_back(now);
     std::ranges::sort(times);
     const Lsn first_lsn = std::exchange(base_lsn, lsn) + 1;
-    if (const UnixMilliseconds time = times[std::min(times.size(), log::kQuorumSize) - 1]; time != 0)
+    if (const UnixMilliseconds time = times[std::min(times.size(), log::kQuorumSize) - 1];
+        time != 0)
       log::add_late_entries({first_lsn, lsn, time}, kMaxRangeCount, ranges);
   }
 }

@@ -183,7 +183,8 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
       [&](const log::EntryView& entry, const LogObject& object) {
         suspension_finder.add_entry(entry);
         if (!first_unverified_lsn && (!object.window || object.has_valid_window()) &&
-            object.get_window(catalog).latest > time + kClockToleranceMs && has_write_of_version_2(entry))
+            object.get_window(catalog).latest > time + kClockToleranceMs &&
+            has_write_of_version_2(entry))
           first_unverified_lsn = entry.header.first_lsn;
         if (log::is_time_disputed(entry)) {
           finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));

@@ -97,8 +97,9 @@ Status SharedStateFollower::add_entry(const log::EntryView& entry) {
 }
 
 void SharedStateFollower::update_history(const control::ClusterMap& map, Lsn lsn, TimeRange window,
-                                         UnixMilliseconds round_time, std::span<const log::LateEntries> late_entries,
- SharedStateHistory& history) {
+                                         UnixMilliseconds round_time,
+                                         std::span<const log::LateEntries> late_entries,
+                                         SharedStateHistory& history) {
   const std::optional<Snapshot> snapshot = std::exchange(snapshot_, std::nullopt);
   const std::vector<Entry> entries = std::exchange(entries_, {});
   if (!snapshot && entries.empty()) return;

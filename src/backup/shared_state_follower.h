@@ -17,7 +17,7 @@ class SharedStateFollower {
   // `late_entries` is the result of collect_late_entries() for them.
   void update_history(const control::ClusterMap& map, Lsn lsn, TimeRange window,
                       UnixMilliseconds round_time, std::span<const log::LateEntries> late_entries,
- SharedStateHistory& history);
+                      SharedStateHistory& history);
 
  private:
   struct Snapshot {

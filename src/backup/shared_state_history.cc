@@ -28,7 +28,8 @@ std::optional<ArchivedSharedState> find_shared_state(const SharedStateHistory& h
   // Uncertain changes can overlap, so the time before one may lie within an earlier one.
   for (auto change = std::reverse_iterator(end); change != history.changes.rend(); ++change) {
     const UnixMilliseconds bound = result.certain_until.value_or(time);
-    const UnixMilliseconds latest = std::max(change->latest, change->latest_if_suspended.value_or(0));
+    const UnixMilliseconds latest =
+        std::max(change->latest, change->latest_if_suspended.value_or(0));
     if (change->earliest < bound && bound <= latest) result.certain_until = change->earliest;
   }
   return result;

@@ -62,7 +62,8 @@ KEELKV_MAP_STRUCT(log::OpenSnapshot, OpenSnapshot, shard, index_checksum);
 KEELKV_MAP_STRUCT(log::ReadSections, ReadSections, first_index, count);
 KEELKV_MAP_STRUCT(log::LateEntries, LateEntries, first_lsn, last_lsn, arrival_time);
 KEELKV_MAP_STRUCT(log::LogExtent, LogExtent, shard, trim_lsn, snapshot, is_snapshot_intact,
-                  commit_lsn, last_lsn, is_voting, last_epoch, cluster_id, reports_late_entries, late_entries);
+                  commit_lsn, last_lsn, is_voting, last_epoch, cluster_id, reports_late_entries,
+                  late_entries);
 KEELKV_MAP_STRUCT(log::ListLogs, ListLogs);
 KEELKV_MAP_STRUCT(log::ReadEntries, ReadEntries, shard, previous, last_lsn);
 KEELKV_MAP_PAIR(ShardId, Lsn, ShardLsn, shard, lsn);

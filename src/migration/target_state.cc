@@ -208,7 +208,9 @@ Status end_migration(client::ClusterClient& target, const Control& control,
 
 std::optional<Origin> find_checkpoint(std::span<const SlotProgress> slots, std::uint64_t scope) {
   const std::optional<Origin>& checkpoint = slots.front().origin;
-  if (!checkpoint || checkpoint->scope != scope || checkpoint->resumption == Resumption::kNeedsReload) return std::nullopt;
+  if (!checkpoint || checkpoint->scope != scope ||
+      checkpoint->resumption == Resumption::kNeedsReload)
+    return std::nullopt;
   const bool is_shared = std::ranges::all_of(slots, [&](const SlotProgress& slot) {
     return slot.is_complete() && slot.origin->generation == checkpoint->generation;
   });

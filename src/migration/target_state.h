@@ -19,9 +19,9 @@ enum class Phase : std::uint8_t {
   kAborting,    // The slots are being emptied, and are leaving the migration.
   kCancelling,  // The slots are leaving a migration that has not written to them.
   // The remaining phases are those of a whole restore, which a data node reports in its status.
-  kRestoreLocking = 7,    // The slots are entering the restore, which has changed nothing yet.
-  kRestoreLoading,    // The cluster's contents are being replaced.
-  kRestoreUnlocking,  // The contents are final, and the slots are leaving the restore.
+  kRestoreLocking = 7,  // The slots are entering the restore, which has changed nothing yet.
+  kRestoreLoading,      // The cluster's contents are being replaced.
+  kRestoreUnlocking,    // The contents are final, and the slots are leaving the restore.
 };
 
 inline bool is_restore(Phase phase) {

@@ -4,8 +4,8 @@
 
 #include "base/logging.h"
 #include "control/control_plane.h"
-#include "server/executor/migration_commands.h"
 #include "server/client_port.h"
+#include "server/executor/migration_commands.h"
 #include "server/memory/replay_memory_guard.h"
 #include "store/database_state.h"
 #include "store/heap.h"
@@ -164,7 +164,8 @@ control::CopyStatus ShardCopy::get_status() {
                        : port_.get_listener_problem();
   if (shard_.get_rebuilder().is_unloaded()) status.problem = kUnloadedProblem;
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
-  if (status.problem.empty() && status.role == control::CopyRole::kPrimary && !shard_.is_offloaded())
+  if (status.problem.empty() && status.role == control::CopyRole::kPrimary &&
+      !shard_.is_offloaded())
     status.problem = describe_restore_lock(shard_.get_database());
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
   if (status.role == control::CopyRole::kPrimary) status.load = port_.get_load_sampler().get_load();

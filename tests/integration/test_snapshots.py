@@ -147,7 +147,9 @@ def test_primary_without_memory_for_a_second_copy_checks_it_in_passes(
         connection.execute("SADD", "{group}source", *range(40_000))
         for round_index in range(2):
             for index in range(20):
-                script = "redis.call('COPY', ARGV[1], ARGV[2]) redis.call('RENAME', ARGV[2], ARGV[3])"
+                script = (
+                    "redis.call('COPY', ARGV[1], ARGV[2]) redis.call('RENAME', ARGV[2], ARGV[3])"
+                )
                 names = (f"{prefix}{index}", f"copy{index}", f"renamed{round_index}:{index}")
                 connection.execute("EVAL", script, 0, *names)
             connection.execute("SUNIONSTORE", f"{{group}}{round_index}", "{group}source")

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "io/peer_channel.h"
-#include "log/protocol/late_entries.h"
 #include "log/protocol/entry.h"
+#include "log/protocol/late_entries.h"
 #include "log/protocol/membership.h"
 #include "log/protocol/messages.h"
 #include "log/snapshot/archive_hold.h"
@@ -90,7 +90,7 @@ struct LogExtent {
   Lsn last_lsn = 0;
   bool is_voting = false;
   Epoch last_epoch = 0;
-  std::string cluster_id;  // See LogStorage::get_cluster_id().
+  std::string cluster_id;             // See LogStorage::get_cluster_id().
   bool reports_late_entries = false;  // Release 0.4 does not report `late_entries`.
   std::vector<LateEntries> late_entries = {};
 };

@@ -78,7 +78,7 @@ class DiskLog final : public StoredLog {
   std::uint64_t corrupt_snapshot_file_id_ = 0;
   Lsn written_commit_hint_ = contents_.get_manifest().commit_hint;
   std::vector<LateEntries> late_entries_;
-  Lsn last_arrived_lsn_ = 0;  // `late_entries_` covers the log up to this LSN.
+  Lsn last_arrived_lsn_ = 0;   // `late_entries_` covers the log up to this LSN.
   bool has_appended_ = false;  // Each tick resets this.
   // It is replaced when entries are discarded, which cancels the reads that are in progress.
   std::shared_ptr<std::monostate> history_token_ = std::make_shared<std::monostate>();

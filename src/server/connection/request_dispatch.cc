@@ -254,13 +254,12 @@ std::optional<Dispatch> ClientConnection::check_lease(const ClientRequest& reque
       port.get_role() == shard::Role::kReplica &&
       (queue ? get_executor().needs_keyspace(*queue) : spec.handler != nullptr) &&
       (is_read_only() || !(queue ? queue->slot.has_value() : spec.has_keys()));
-  const bool shows_protected_state =
-      (queue ? !get_executor().needs_keyspace(*queue)
-             : spec.handler == nullptr && shows_node_state(spec)) &&
-      !get_authorization().may_diagnose_unconfirmed();
+  const bool shows_protected_state = (queue ? !get_executor().needs_keyspace(*queue)
+                                            : spec.handler == nullptr && shows_node_state(spec)) &&
+                                     !get_authorization().may_diagnose_unconfirmed();
   if ((flags & kNeedsConfirmation) != 0 ||
-      (!is_replica_read && !shows_protected_state && (flags & (commands::kPublishes | commands::kAdmin)) == 0 &&
-       !lists_shards(spec))) {
+      (!is_replica_read && !shows_protected_state &&
+       (flags & (commands::kPublishes | commands::kAdmin)) == 0 && !lists_shards(spec))) {
     return std::nullopt;
   }
   // The scheduler refreshes no time for a session that only forwards.

@@ -248,12 +248,34 @@ bool parse_restore_option(const CommandContext& context) {
 
 // A restore deletes the cluster's keys before it executes any of these commands.
 void check_restore_permissions(const CommandContext& context) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"append", "function|flush", "function|load", "hpexpireat", "hset", "migration|acquire",
-       "migration|apply", "migration|load", "migration|read", "migration|reset", "pexpireat",
-       "rename", "restore", "rpush", "sadd", "script|flush", "script|load", "time", "tokenset",
-       "unlink", "xadd", "xclaim", "xdel", "xgroup|create", "xgroup|createconsumer", "xsetid",
-       "xtrim", "zadd"});
+  constexpr auto kNames = std::to_array<std::string_view>({"append",
+                                                           "function|flush",
+                                                           "function|load",
+                                                           "hpexpireat",
+                                                           "hset",
+                                                           "migration|acquire",
+                                                           "migration|apply",
+                                                           "migration|load",
+                                                           "migration|read",
+                                                           "migration|reset",
+                                                           "pexpireat",
+                                                           "rename",
+                                                           "restore",
+                                                           "rpush",
+                                                           "sadd",
+                                                           "script|flush",
+                                                           "script|load",
+                                                           "time",
+                                                           "tokenset",
+                                                           "unlink",
+                                                           "xadd",
+                                                           "xclaim",
+                                                           "xdel",
+                                                           "xgroup|create",
+                                                           "xgroup|createconsumer",
+                                                           "xsetid",
+                                                           "xtrim",
+                                                           "zadd"});
   constexpr std::size_t kArgumentCount = 8;
   const std::vector<std::string_view> arguments(kArgumentCount, context.arguments[kKeyIndex]);
   for (const std::string_view name : kNames) {

@@ -118,7 +118,8 @@ class LogReplay final : private WorkMonitor {
     needed_bytes_ =
         std::max<std::uint64_t>({expected_bytes_, database_bytes,
                                  std::max<std::int64_t>(allocated_bytes, 0) + announced_bytes});
-    if (!memory_.try_resize(needed_bytes_ - std::min(needed_bytes_, kUnreservedBytes))) lacks_memory_ = true;
+    if (!memory_.try_resize(needed_bytes_ - std::min(needed_bytes_, kUnreservedBytes)))
+      lacks_memory_ = true;
     return !should_stop();
   }
 
@@ -186,9 +187,11 @@ class LogReplay final : private WorkMonitor {
       is_skipping_group_ = !partitioner_.contains_group(keys.shared, range_);
     }
     // The effects of a commit record may concern any key.
-    const std::string_view effects = type == shard::RecordType::kGroupCommit ? record.substr(1) : "";
+    const std::string_view effects =
+        type == shard::RecordType::kGroupCommit ? record.substr(1) : "";
     record.remove_suffix(effects.size());
-    if (!is_skipping_group_) KEELKV_RETURN_IF_ERROR(group_replayer_.apply_record(*database_, record));
+    if (!is_skipping_group_)
+      KEELKV_RETURN_IF_ERROR(group_replayer_.apply_record(*database_, record));
     return apply_effects(effects);
   }
 

@@ -176,7 +176,8 @@ Status SnapshotJob::compare_with_log() {
   if (!*digest) {
     const Error& error = digest->error();
     if (error.code == ErrorCode::kCancelled) return std::unexpected(error);
-    // If no member can supply the log, this copy is the only one, and the snapshot replaces nothing.
+    // If no member can supply the log, this copy is the only one, and the snapshot replaces
+    // nothing.
     if (error.code != ErrorCode::kCorruption) {
       return make_error(ErrorCode::kUnavailable,
                         "the primary cannot check it without a replica: {}", error.message);

@@ -101,7 +101,8 @@ UnixMilliseconds ModelCluster::draw_timestamp_error() {
 }
 
 void ModelCluster::create_log(ShardId id) {
-  logs_[id].members.fill(log::LogExtent{.shard = id, .is_voting = true, .reports_late_entries = true});
+  logs_[id].members.fill(
+      log::LogExtent{.shard = id, .is_voting = true, .reports_late_entries = true});
 }
 
 control::ShardRecord ModelCluster::create_shard(const std::vector<SlotRange>& slots) {

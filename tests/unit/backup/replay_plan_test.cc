@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "backup/log_extents.h"
-#include "unit/backup/memory_store.h"
 #include "store/effects.h"
+#include "unit/backup/memory_store.h"
 
 namespace keelkv::backup {
 namespace {
