@@ -57,8 +57,9 @@ All but the third lack one fact: when the entry really reached the log.
 | Report only the arrival of a member's last entry | One late digest would make the timely writes before it uncertain. |
 
 **Fix.** A log node notes the ranges of entries that arrive over 250 ms after their timestamps, and reports them with its extents. The archiver stores those that fewer than two members have received in time,
-because one may share the primary's machine. A write is now distrusted only if it may have arrived after the time. That is rare and exact, so the rule also applies before the end of the archive and before any change of the epoch,
-which the wrong first version above could not afford. Users and settings follow the same rule. An object of release 0.1 is treated like one of release 0.3.
+because one may share the primary's machine. A write is now distrusted only if it may have arrived after the time. That is rare and exact, so the rule also applies before the end of the archive and, while release 0.4 may run, before a change of the epoch.
+Applying it to every epoch repeated the mistake above: restarted and moved members know no arrival times, and three regression scripts found ordinary times refused.
+An archive that begins after the finalization therefore trusts the takeovers of release 0.4 that its log still has. Users and settings follow the same rule. An object of release 0.1 is treated like one of release 0.3.
 
 A first version always required two members. The backup model then refused right timestamps whenever one holder was down and the third member lagged, so a sole holder now decides.
 It errs only if it was also suspended with the primary, and its wall clock has not been corrected.

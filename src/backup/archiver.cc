@@ -394,7 +394,12 @@ Status Archiver::follow_system_log(const LogExtents& extents, FollowedMap& follo
 
 Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   const LogExtents& extents = cluster.logs[kSystemShardId];
+  const auto is_unfinalized = [this] {
+    return map_.is_initialized() && map_.get_version() < ClusterVersion::k4;
+  };
+  const bool was_unfinalized = is_unfinalized();
   Status log_status = follow_system_log(extents, round_map_);
+  cluster.may_run_previous_release = was_unfinalized || is_unfinalized();
   if (!map_.is_initialized()) return log_status;
   if (catalog_.cluster_id.empty()) KEELKV_RETURN_IF_ERROR(begin_archive(cluster.end_time));
   if (catalog_.cluster_id != map_.cluster.id) {

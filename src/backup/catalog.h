@@ -80,6 +80,8 @@ struct ShardArchive {
   // no such list.
   bool lists_late_entries = false;
   std::vector<log::LateEntries> late_entries = {};
+  // A primary of release 0.4, which marks no takeover, may have written the log up to this LSN.
+  Lsn last_unmarked_lsn = 0;
 
   bool exists_at(UnixMilliseconds time) const {
     return time > creation_time && (!removal_time || time < *removal_time);

@@ -36,6 +36,7 @@ struct ClusterExtents {
   // the earlier and the later clock, so that one wrong clock only widens the range.
   UnixMilliseconds start_time = 0;
   UnixMilliseconds end_time = 0;
+  bool may_run_previous_release = false;  // The archiver sets this from the cluster version.
 };
 
 // Asks `addresses` in parallel, and passes `hold` to each. Leaves out the nodes that do not answer,

@@ -99,13 +99,16 @@ class SuspensionFinder {
 
   void add_entry(const log::EntryView& entry) {
     const UnixMilliseconds timestamp = log::get_entry_time(entry.header);
-    // A primary of release 0.4 does not mark its first entry. An epoch also ends at each
-    // reconfiguration, but a short gap leaves no room for a suspension.
-    const bool may_be_takeover = std::exchange(epoch_, entry.header.epoch) != entry.header.epoch &&
-                                 timestamp > last_timestamp_ + kClockToleranceMs;
+    const bool begins_epoch = std::exchange(epoch_, entry.header.epoch) != entry.header.epoch;
+    // A primary of release 0.4 does not mark its first entry, so only a short gap excludes a
+    // suspension. Any other unmarked epoch is a reconfiguration, which the primary has outlived.
+    const bool may_be_takeover =
+        (!shard_.lists_late_entries || entry.header.first_lsn <= shard_.last_unmarked_lsn) &&
+        timestamp > last_timestamp_ + kClockToleranceMs;
     last_timestamp_ = timestamp;
-    if (log::is_time_disputed(entry) || may_be_takeover) {
-      if (timestamp >= time_) distrust_last_writes();
+    if (log::is_time_disputed(entry) || begins_epoch) {
+      if (timestamp >= time_ && (log::is_time_disputed(entry) || may_be_takeover))
+        distrust_last_writes();
       write_times_.clear();
       if (log::is_time_disputed(entry)) return;
     }
@@ -195,7 +198,8 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
         return Status();
       }));
   KEELKV_RETURN_IF_ERROR(add_later_entries(archive, plan, max_lsn, suspension_finder));
-  suspension_finder.distrust_last_writes();
+  // The primary of a removed shard has outlived its writes.
+  if (!catalog.shards.at(plan.shard).removal_time) suspension_finder.distrust_last_writes();
   plan.certain_until = suspension_finder.get_first_write_time();
   const CutFinder::Cut cut = finder.get_cut();
   plan.has_unverified_timestamps = first_unverified_lsn && *first_unverified_lsn <= cut.lsn;

@@ -133,7 +133,7 @@ class Restore {
                               plan_replay(archive_, catalog, id, summary_.time));
       const std::optional<UnixMilliseconds> certain_until = plans_.back().certain_until;
       if (!options_.time || options_.allows_later_writes) continue;
-      if (plans_.back().has_unverified_timestamps) {
+      if (!certain_until && plans_.back().has_unverified_timestamps) {
         return make_error(ErrorCode::kInvalidArgument,
                           "shard {} has writes from before the upgrade to release 0.4 was "
                           "finalized, which may be later than {} if a clock was wrong; trust their "

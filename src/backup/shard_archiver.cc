@@ -87,6 +87,8 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
   }
   state.holder_wait_start.reset();
   LogSpan& span = state.spans.back();
+  if (cluster.may_run_previous_release)
+    state.last_unmarked_lsn = std::max(state.last_unmarked_lsn, extents.get_commit_lsn());
   KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, state));
   KEELKV_RETURN_IF_ERROR(
       watermark_.advance_time(extents, cluster.start_time, span.end.lsn, span.complete_until));
@@ -194,8 +196,10 @@ Status ShardArchiver::archive_entries(const LogExtents& extents, UnixMillisecond
     const TimeRange window{span.complete_until, now};
     const LogObject object{span.end.lsn + 1, reader.get_position().lsn, window};
     KEELKV_RETURN_IF_ERROR(dependencies_.archive.write_entries(shard_, object, entries));
-    if (!std::exchange(state.lists_late_entries, true) && span.end.lsn > 0)
+    if (!std::exchange(state.lists_late_entries, true) && span.end.lsn > 0) {
       state.late_entries = {{1, span.end.lsn, now}};
+      state.last_unmarked_lsn = std::max(state.last_unmarked_lsn, span.end.lsn);
+    }
     collect_late_entries(extents, span.end.lsn, reader.get_position(), now, state.late_entries);
     span.end = reader.get_position();
     track_migration_loads(entries, window, state);

@@ -91,9 +91,9 @@ def restore_archive(
     return run_tool("restore", *arguments, check=check)
 
 
-def count_archived_keys(archive: Archive, unix_seconds: float | None = None) -> int:
+def count_archived_keys(archive: Archive, unix_seconds: float | None = None, *options: str) -> int:
     time_option = ["--time", format_time(unix_seconds)] if unix_seconds else []
-    output = run_tool("restore", *archive, "--check", *time_option).stdout
+    output = run_tool("restore", *archive, "--check", *time_option, *options).stdout
     return int(output.removeprefix("The archive has ").split()[0])
 
 

@@ -148,7 +148,8 @@ def test_time_that_may_precede_a_write_with_a_wrong_timestamp_is_refused(directo
     refusal = check_restore(uncertain_time)
     assert refusal.returncode == 1
     certain_time = refusal.stderr.partition("exclude them with --time ")[2].partition(",")[0]
-    assert "has 200 keys" in check_restore(certain_time).stdout
+    # Release 0.1 has marked no timestamp, so each time in its archive needs the option.
+    assert "has 200 keys" in check_restore(certain_time, "--allow-later-writes").stdout
     assert "has 201 keys" in check_restore(uncertain_time, "--allow-later-writes").stdout
 
 
@@ -168,7 +169,8 @@ def test_released_archive_with_a_gap_and_a_removed_shard_is_restored(directory, 
     lines = (directory / "key-counts").read_text().splitlines()
     assert len(lines) == 4
     for unix_seconds, key_count in map(str.split, lines):
-        assert count_archived_keys(archive, float(unix_seconds)) == int(key_count)
+        archived_count = count_archived_keys(archive, float(unix_seconds), "--allow-later-writes")
+        assert archived_count == int(key_count)
 
 
 @pytest.mark.parametrize("offset_s", [-1000 * HOUR_S, 1000 * HOUR_S])

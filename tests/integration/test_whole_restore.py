@@ -277,5 +277,5 @@ def test_timestamps_of_old_releases_are_trusted_only_on_request(tmp_path, releas
     archive = extract_released_archive(release, tmp_path)
     arguments = ["restore", *archive, "--check", "--time", restore_time]
     refusal = run_tool(*arguments, check=False)
-    assert refusal.returncode == 1 and "before the upgrade to release 0.4" in refusal.stderr
+    assert refusal.returncode == 1 and "--allow-later-writes" in refusal.stderr
     assert "The archive has" in run_tool(*arguments, "--allow-later-writes").stdout

@@ -48,6 +48,8 @@ TEST_F(SuspendedPrimaryTest, LateWriteAtTheEndOfTheLogIsUncertainUntilItsArrival
 TEST_F(SuspendedPrimaryTest, LateWriteBeforeAnUnmarkedSuccessorIsUncertain) {
   shard_.late_entries = {{1, 1, 13'000}};
   add_entry(2, 14'000);
+  EXPECT_TRUE(is_certain(12'000));
+  shard_.last_unmarked_lsn = 2;
   EXPECT_FALSE(is_certain(12'000));
 }
 
