@@ -21,7 +21,7 @@ from regression.log.memory_image import Proxy
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 
 RELAY_PORT = 7990
-PROXY_PORT = 7989
+PROXY_PORT = 6989
 
 
 class RejectingProxy(Proxy):
