@@ -76,6 +76,12 @@ TestContext::TestContext(TestWorker& test_worker)
 }
 
 TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_view site)
+    : TestPort(test_worker, EndpointKind::kNone, shard.get_options().node_name, site) {
+  set_shard(&shard);
+}
+
+TestPort::TestPort(TestWorker& test_worker, EndpointKind kind, std::string_view node_name,
+                   std::string_view site)
     : TestContext(test_worker),
       PortExecutor({.commands = get_command_table(),
                     .state = state,
@@ -84,12 +90,11 @@ TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_vie
                     .data_bytes = data_bytes,
                     .scheduler = scheduler.get_scheduler(),
                     .buffer_totals = buffer_totals,
-                    .node_name = shard.get_options().node_name,
+                    .node_name = node_name,
                     .site = site,
-                    .offload_thread = &offload_thread},
-                   {}, test_worker.read_clock()) {
-  set_shard(&shard);
-}
+                    .offload_thread = &offload_thread,
+                    .endpoint_kind = kind},
+                   {}, test_worker.read_clock()) {}
 
 void TestPort::set_cluster_version(ClusterVersion version) {
   state.topology = make_topology(version);

@@ -76,6 +76,9 @@ class TestPort final : public TestContext, public PortExecutor {
  public:
   // The bytes of `site` must outlive the port.
   TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_view site = {});
+  // Makes the port of an endpoint. The bytes of both names must outlive it.
+  TestPort(TestWorker& test_worker, EndpointKind kind, std::string_view node_name,
+           std::string_view site);
   ~TestPort() override { set_shard(nullptr); }
 
   MonotonicTime read_clock() const override { return worker.read_clock(); }
@@ -96,7 +99,7 @@ class TestPort final : public TestContext, public PortExecutor {
   void send_messages(std::vector<Message> messages) override;
   std::uint64_t allocate_session_id() override { return next_forwarded_id_++; }
   ReadRound get_read_round() const override {
-    return find_shard()->get_log_session().get_read_round();
+    return find_shard() == nullptr ? 0 : find_shard()->get_log_session().get_read_round();
   }
   std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) override;
   void run_short_task(std::function<void()> task) override { task(); }

@@ -5,6 +5,7 @@
 #include "io/endpoint.h"
 #include "server/connection/client_connection.h"
 #include "server/forwarding/blocking_timeout.h"
+#include "server/forwarding/unresolved_read.h"
 
 namespace keelkv::server {
 
@@ -14,6 +15,8 @@ namespace {
 
 // A resend with these bytes gets the stored reply if there is one, and has no effect otherwise.
 constexpr std::string_view kEmptyRequest = "*1\r\n$4\r\nPING\r\n";
+// An XREAD with `$` that reaches a primary within this time is as late as the network can make it.
+constexpr Duration kMaxUnresolvedDelay = 50ms;
 
 }  // namespace
 
@@ -180,7 +183,9 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
     request->has_tracked_script = is_tracked_script(spec);
   }
   if (blocks) [[unlikely]] {
-    blocking_ = {.exists = true};
+    blocking_ = {
+        .exists = true,
+        .has_unresolved_id = UnresolvedRead::has_unresolved_id(spec, client_request.arguments)};
     start_blocking_timeout();
   }
   if (is_watch) [[unlikely]] {
@@ -313,7 +318,8 @@ void EndpointChannel::update_context() {
 // --- Sending requests ---
 
 void EndpointChannel::finish_turn() {
-  if (!requests_.empty()) requests_.get_tail().back().ends_batch = true;
+  if (requests_.empty() || (client_.has_waiting_requests() && !client_.is_waiting())) return;
+  requests_.get_tail().back().ends_batch = true;
 }
 
 void EndpointChannel::flush(bool is_output_full) {
@@ -522,6 +528,10 @@ void EndpointChannel::drop_sent_watch() {
 // --- Blocking commands ---
 
 bool EndpointChannel::prepare_blocking_request(const Request& request) {
+  const bool is_late = unsent_sequence_ != kNoSequence && streams_.get_ended_stream_count() > 0 &&
+                       get_blocking_duration() >= kMaxUnresolvedDelay;
+  blocking_.may_skip_entries |=
+      blocking_.has_unresolved_id && (is_late || request.is_router_resend);
   if (unsent_sequence_ == kNoSequence) return true;  // It has not waited.
   if (blocking_.is_abandoned) return false;
   // An element popped for a client that has left would be lost, but an earlier send may have one.

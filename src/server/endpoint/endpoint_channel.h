@@ -162,8 +162,10 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // Describes a blocking command, which is the only unanswered request.
   struct Blocking {
     bool exists = false;
-    bool is_probe = false;    // See deduct_elapsed_time().
-    bool is_blocked = false;  // This stays set when the stream ends.
+    bool has_unresolved_id = false;  // It is an XREAD whose `$` no primary has resolved.
+    bool may_skip_entries = false;   // A failure has delayed that resolution.
+    bool is_probe = false;           // See deduct_elapsed_time().
+    bool is_blocked = false;         // This stays set when the stream ends.
     bool is_blocked_on_stream = false;
     bool is_abandoned = false;
     bool only_seeks_receipt = false;  // Its client is leaving, so its bytes have been replaced.
@@ -240,6 +242,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   std::optional<std::size_t> find_sent_request(const ShardStream& stream, RequestTag tag) const;
   Details& get_details(std::size_t index);
   bool handle_unusual_reply(ShardStream& stream, std::size_t index, const StreamReply& reply);
+  void handle_blocking(Progress progress, std::string_view resolved_request);
   void store_failure(std::size_t index, Failure failure);
   void hold_reply(Request& request, std::string_view reply);
   void compact_held_replies();

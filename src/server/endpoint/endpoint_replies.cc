@@ -2,6 +2,7 @@
 #include "server/connection/client_connection.h"
 #include "server/endpoint/cluster_dispatch.h"
 #include "server/endpoint/endpoint_channel.h"
+#include "server/forwarding/unresolved_read.h"
 
 namespace keelkv::server {
 namespace {
@@ -11,6 +12,8 @@ constexpr std::size_t kMaxDelayedOutputBytes = 32 * kKiB;
 // A larger reply that must wait gets its own allocation.
 constexpr std::size_t kMaxPackedReplyBytes = 4 * kKiB;
 constexpr std::size_t kMaxUnusedHeldBytes = 64 * kKiB;
+// An entry of a stream counts as older than a request only if its time is by this much.
+constexpr Duration kMaxClockDifference = 250ms;
 
 }  // namespace
 
@@ -73,6 +76,10 @@ bool EndpointChannel::handle_unusual_reply(ShardStream& stream, std::size_t inde
     if (request.is_watch) sent_watch_.is_valid = false;
     reply.failure->slot.reset();
     store_failure(index, *reply.failure);
+    bytes = {};
+  } else if (blocking_.may_skip_entries && !bytes.starts_with('-')) {
+    store_failure(index, make_unavailability("A failure has delayed this read from '$', which may "
+                                             "have missed an entry; nothing was executed"));
     bytes = {};
   } else if (request.has_details || (index > 0 && bytes.size() > kMaxPackedReplyBytes)) {
     Details& details = get_details(index);
@@ -148,7 +155,18 @@ void EndpointChannel::handle_progress(const ShardStream& stream, RequestTag tag,
     requests_[*index].awaits_acknowledgement = true;
     return;
   }
-  if (!blocking_.exists || partial_sequence_ != kNoSequence) return;
+  if (blocking_.exists && partial_sequence_ == kNoSequence)
+    handle_blocking(progress, resolved_request);
+}
+
+void EndpointChannel::handle_blocking(Progress progress, std::string_view resolved_request) {
+  if (std::exchange(blocking_.has_unresolved_id, false) && blocking_.may_skip_entries) {
+    const Duration age = get_blocking_duration() + kMaxClockDifference;
+    blocking_.may_skip_entries =
+        !UnresolvedRead::has_only_ids_before(get_request_bytes(requests_[0]), resolved_request,
+                                             streams_.get_host().read_unix_time() - (age / 1ms));
+    blocking_.is_unblocked |= blocking_.may_skip_entries;
+  }
   if (!resolved_request.empty()) replace_blocking_request(resolved_request);
   if (routing_) routing_->source.handle_blocking(resolved_request);
   requests_[0].has_lost_node = false;

@@ -175,23 +175,23 @@ void EndpointStreams::move_slots(SlotRange slots, const auto& select_index) {
   std::set<StreamIndex> changed_indexes;
   for (std::size_t slot = slots.first; slot <= slots.last; ++slot) {
     const StreamIndex index = select_index(static_cast<Slot>(slot));
-    if (index == stream_indexes_[slot]) continue;
-    changed_indexes.insert({index, std::exchange(stream_indexes_[slot], index)});
+    if (index == stream_indexes_.get_value(slot)) continue;
+    changed_indexes.insert({index, stream_indexes_.exchange_value(slot, index)});
     held_slots_.erase(slot);
   }
   for (const StreamIndex index : changed_indexes) {
     streams_[index]->restart_stream();
     streams_[index]->wake_waiters();
   }
-  has_single_shard_ = stream_indexes_[0] != kUnroutedIndex &&
-                      std::ranges::count(stream_indexes_, stream_indexes_[0]) == kSlotCount;
+  has_single_shard_ =
+      stream_indexes_.get_value(0) != kUnroutedIndex && stream_indexes_.is_uniform();
 }
 
 // A redirection is more recent than a topology in which its slot has not changed.
 void EndpointStreams::update_routes(const control::Topology* previous) {
   move_slots({0, kSlotCount - 1}, [&](Slot slot) {
     const StreamIndex owner_index = find_owner_index(*topology_, slot);
-    const StreamIndex index = stream_indexes_[slot];
+    const StreamIndex index = stream_indexes_.get_value(slot);
     const bool is_unchanged =
         previous != nullptr && find_owner_index(*previous, slot) == owner_index &&
         (index == kUnroutedIndex || indexes_by_shard_.contains(streams_[index]->get_shard_id()));
@@ -207,12 +207,12 @@ void EndpointStreams::handle_redirection(const ShardStream& source,
                                                : indexes_by_shard_.end();
   if (target != indexes_by_shard_.end() && redirection.last_slot < kSlotCount) {
     move_slots({redirection.first_slot, redirection.last_slot}, [&](Slot slot) {
-      return is_from_source(slot) ? target->second : stream_indexes_[slot];
+      return is_from_source(slot) ? target->second : stream_indexes_.get_value(slot);
     });
   }
   if (!is_from_source(redirection.slot)) return;
   // The source's next stream would otherwise end at the same request, before all later ones.
-  held_slots_[redirection.slot] = {std::exchange(stream_indexes_[redirection.slot], kUnroutedIndex),
+  held_slots_[redirection.slot] = {stream_indexes_.exchange_value(redirection.slot, kUnroutedIndex),
                                    time_ + kSlotHoldDuration};
 }
 
@@ -225,7 +225,7 @@ void EndpointStreams::release_held_slots() {
     held_slots_.erase(entry);
     const StreamIndex owner_index = find_owner_index(*topology_, slot);
     // A slot that returns to the same shard needs no new stream.
-    if (owner_index == hold.stream_index) stream_indexes_[slot] = owner_index;
+    if (owner_index == hold.stream_index) stream_indexes_.exchange_value(slot, owner_index);
     move_slots({slot, slot}, [owner_index](Slot) { return owner_index; });
     streams_[kUnroutedIndex]->wake_waiters();
   }

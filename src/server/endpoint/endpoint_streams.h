@@ -3,7 +3,6 @@
 // See docs/contributors/endpoints.md.
 #pragma once
 
-#include <array>
 #include <boost/intrusive/list.hpp>
 #include <map>
 #include <memory>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "server/endpoint/shard_stream.h"
+#include "server/endpoint/slot_table.h"
 
 namespace keelkv::server {
 
@@ -79,7 +79,7 @@ class EndpointStreams {
   void activate_channel(ActiveChannelHook& channel);
   // The result of a slot without a known owner never has an active stream. Each unanswered request
   // that has been sent is on the active stream of its slot.
-  ShardStream& get_stream(Slot slot) const { return *streams_[stream_indexes_[slot]]; }
+  ShardStream& get_stream(Slot slot) const { return *streams_[stream_indexes_.get_value(slot)]; }
   bool has_single_shard() const { return has_single_shard_; }
   const std::shared_ptr<Origin>& get_origin() const { return origin_; }
   shard::StampSource& get_stamps() { return stamps_; }
@@ -131,7 +131,6 @@ class EndpointStreams {
   void move_slots(SlotRange slots, const auto& select_index);
   void release_held_slots();
 
-  std::array<StreamIndex, kSlotCount> stream_indexes_{};
   // A removed shard keeps its entry, so that no pointer to it dangles.
   std::vector<std::unique_ptr<ShardStream>> streams_;
   std::vector<ChannelEntry> channels_;
@@ -156,6 +155,7 @@ class EndpointStreams {
   MonotonicTime clock_time_;  // This corresponds to `time_`.
   Duration tick_time_{};
   std::optional<Duration> update_delay_;  // It is absent while no update is scheduled.
+  SlotTable stream_indexes_;
 };
 
 }  // namespace keelkv::server

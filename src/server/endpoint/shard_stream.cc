@@ -85,7 +85,7 @@ class ShardStream::Relay final : public EndpointStream::Listener {
                        std::string_view resolved_request) override {
     if (progress == Progress::kRunning) {
       owner_.running_time_ = streams_.get_time();
-      if (tag == 0) owner_.shared_running_time_ = owner_.running_time_;
+      if (tag == kWholeStreamTag) owner_.shared_running_time_ = owner_.running_time_;
     }
     if (EndpointChannel* channel = streams_.find_channel(tag))
       channel->handle_progress(owner_, tag, progress, resolved_request);

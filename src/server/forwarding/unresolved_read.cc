@@ -2,6 +2,7 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/stream_access.h"
+#include "resp/numbers.h"
 #include "resp/request_parser.h"
 
 namespace keelkv::server {
@@ -13,6 +14,8 @@ namespace {
 
 // The lookups run on the worker, and this many take about a millisecond.
 constexpr std::size_t kMaxKeyCount = 4096;
+// This is in 2010. A client has chosen any lower ID itself.
+constexpr UnixMilliseconds kMinGeneratedIdTime = 1'262'304'000'000;
 
 }  // namespace
 
@@ -22,6 +25,21 @@ bool UnresolvedRead::has_unresolved_id(const CommandSpec& spec, Arguments argume
   const auto is_block = [](std::string_view word) { return commands::is_keyword(word, "block"); };
   return std::ranges::count(arguments.last(indexes.size()), "$") > 0 &&
          std::ranges::any_of(arguments.first(indexes.front()), is_block);
+}
+
+bool UnresolvedRead::has_only_ids_before(std::string_view request_bytes,
+                                         std::string_view resolved_bytes, UnixMilliseconds time) {
+  std::vector<std::string_view> arguments;
+  std::vector<std::string_view> resolved_arguments;
+  resp::RequestParser parser;  // It owns the arguments of an inline request.
+  parser.parse(request_bytes, arguments);
+  parser.parse(resolved_bytes, resolved_arguments);
+  return std::ranges::equal(
+      arguments, resolved_arguments, [time](std::string_view argument, std::string_view id) {
+        if (argument == id || argument != "$" || id == "0-0") return true;
+        const std::int64_t id_time = resp::parse_int64(id.substr(0, id.find('-'))).value_or(0);
+        return id_time >= kMinGeneratedIdTime && id_time < time;
+      });
 }
 
 UnresolvedRead::UnresolvedRead(const CommandSpec& spec, Arguments arguments,

@@ -16,6 +16,11 @@ class UnresolvedRead {
  public:
   static bool has_unresolved_id(const commands::CommandSpec& spec, commands::Arguments arguments);
 
+  // An endpoint has no copy. This returns whether `resolved_bytes` replace each `$` of
+  // `request_bytes` with the ID of an empty stream, or with one that was generated before `time`.
+  static bool has_only_ids_before(std::string_view request_bytes, std::string_view resolved_bytes,
+                                  UnixMilliseconds time);
+
   // Precondition: has_unresolved_id(). `shard` may be null.
   UnresolvedRead(const commands::CommandSpec& spec, commands::Arguments arguments,
                  const shard::Shard* shard, std::uint64_t open_count);
