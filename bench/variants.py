@@ -11,8 +11,8 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     generator     the executable whose `bench` applies the load
     relay         the executable whose `relay` delays the traffic between sites
     clients       puts a third of the clients in each site, behind the relay, and gives them
-                  "direct" or "site" addresses, or their site's "cluster" or "standalone" endpoints;
-                  adds the traffic between sites to the row
+                  "direct" or "site" addresses, their site's "cluster" or "standalone" endpoints,
+                  or its "router" to the cluster endpoints; adds the traffic between sites
     sites         the sites that have clients, such as "ac"
     delay         the delay between sites in each direction, in milliseconds
     delay.SITE    a further delay of that site's nodes, in milliseconds
@@ -98,7 +98,7 @@ SCENARIOS |= {
     "snapshots": f"{SCENARIOS['peak']},snapshots.min_log_size=1024GiB,disturbances=snapshots",
     "disk": f"{SCENARIOS['density']},disturbances=disk",
 }
-CLIENT_KINDS = ("direct", "site", *ENDPOINT_KINDS)
+CLIENT_KINDS = ("direct", "site", *ENDPOINT_KINDS, "router")
 # For example, scattered-cluster. The default three relay threads would be saturated.
 SCENARIOS |= {
     f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind},env.KEELKV_RELAY_THREADS="
@@ -109,7 +109,7 @@ SCENARIOS |= {
 HEADER = (
     "label k/s | write p50 p99 p99.9 max | read p50 p99, clean p99, hot p99"
     " | lag p99, floor p50 p99"
-    " | cores: data log relay generator steal | errors | MB/s between sites"
+    " | cores: data log relay [routers] generator steal | errors | MB/s between sites"
 )
 DISTURBANCE_HEADER = "  undisturbed write p99, max | largest growth of a data node's RAM"
 FLOOR_SECONDS = 1
@@ -156,8 +156,10 @@ def replace_relay(cluster: LocalCluster, executable: str) -> Iterator[int]:
         yield pid
 
 
-def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[list[int]]]:
-    """Returns the server, and the pids of its data nodes, log nodes and relay."""
+def start_server(
+    variant: Variant, has_routers: bool, cleanup: ExitStack
+) -> tuple[Server, list[list[int]]]:
+    """Returns the server, and the pids of its data nodes, log nodes, relay and any routers."""
     values = variant.values
     shard_count = int(values.pop("shards"))
     worker_count = int(values.pop("workers", 0)) or None
@@ -175,6 +177,8 @@ def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[lis
         "uses_tls": values.pop("tls", "") == "true",
         "up_arguments": ("--data-nodes", values.pop("data_nodes", 1)),
     }
+    if has_routers:
+        options["up_arguments"] += ("--routers", "cluster")
     server = cleanup.enter_context(
         start_keelkv(shard_count, worker_count, site_delay_ms=delay_ms, settings=values, **options)
     )
@@ -188,7 +192,8 @@ def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[lis
         [node["pid"] for node in status["nodes"] if node["role"] == role]
         for role in ("data", "log")
     ]
-    return server, [*pids, [relay_pid]]
+    router_pids = [[router["pid"] for router in status["routers"]]] if has_routers else []
+    return server, [*pids, [relay_pid], *router_pids]
 
 
 def format_row(run: Any, floor: dict[str, float], core_counts: list[float]) -> str:
@@ -253,12 +258,17 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
     if unknown_names := set(disturbance_names) - set(DISTURBANCES):
         raise RuntimeError(f"disturbances {unknown_names} are not in {list(DISTURBANCES)}")
     with ExitStack() as cleanup:
-        server, pid_groups = start_server(variant, cleanup)
+        server, pid_groups = start_server(variant, client_kind == "router", cleanup)
         if client_kind == "standalone":  # It would load only one write per commit and connection.
             del options["duration"], options["no_audit"]
             options = load_data(server, **options) | {"duration": seconds, "no_audit": True}
         if client_kind in ENDPOINT_KINDS:
             options |= make_bench_endpoint_options(server.cluster, client_kind, client_sites)
+        elif client_kind == "router":
+            server.bench_options.pop("tls_ca_file", None)  # A router takes plain connections.
+            options["client_site"] = [
+                f"{site}={server.cluster.get_router(site)['address']}" for site in client_sites
+            ]
         elif client_kind:
             options |= make_bench_site_options(server.cluster, client_kind == "site", client_sites)
         is_keelkv = isinstance(server.cluster, LocalCluster)
