@@ -68,7 +68,9 @@ def check_archive_is_continued(cluster, archive):
     backup.write_keys(cluster, "continued")
     backup.run_backup_once(cluster, archive)
     assert backup.count_archived_keys(archive) == backup.count_keys(cluster)
-    assert backup.count_archived_keys(archive, released_time) == released_key_count
+    # The objects of release 0.1 have no windows that would bound their timestamps.
+    options = ["--allow-later-writes"] if archive[1].parent.name.startswith("0.1.") else []
+    assert backup.count_archived_keys(archive, released_time, *options) == released_key_count
 
 
 def test_cluster_starts_from_released_files(release_directory):
