@@ -43,6 +43,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
 
   // Sends the promises and the acknowledgement that the synced sequence covers.
   void send_synced_replies();
+  bool has_unsequenced_match() const { return has_unsequenced_match_; }
   bool is_waiting_for_sync() const {
     return has_unsequenced_match_ || !unsynced_matches_.empty() || unsynced_promise_ ||
            !deferred_status_requests_.empty();

@@ -1,6 +1,7 @@
 #include "log/protocol/log_service.h"
 
 #include <algorithm>
+#include <boost/intrusive/list.hpp>
 #include <map>
 
 #include "base/check.h"
@@ -87,28 +88,12 @@ class LogServiceImplementation final : public LogService {
     const MonotonicTime catch_up_time = catch_up_.poll(now, changed_logs);
     for (const auto& log : changed_logs) activate_log(log->get_shard_id());
 
-    const bool is_feed_due = now >= next_feed_time_;
-    bool has_fed = false;
-    bool has_unsent_commits = false;
-    std::erase_if(active_registrations_, [&](Registration* registration) {
-      HostedLog& log = *registration->log;
-      log.send_synced_replies();
-      log.send_status_if_changed(now);
-      lease_check_time_ = std::min(lease_check_time_, log.get_lease_check_time());
-      if (is_feed_due && log.has_unsent_commits()) {
-        log.send_feeds();
-        has_fed = true;
-      }
-      has_unsent_commits |= log.has_unsent_commits();
-      if (log.is_waiting_for_sync() || log.has_unsent_commits()) return false;
-      registration->is_active = false;
-      if (log.is_unused()) registrations_.erase(log.get_shard_id());
-      return true;
-    });
+    activate_synced_logs();
+    poll_active_logs(now);
     context_.acknowledgement_reporter.send_reports(context_.sender);
-    if (has_fed) next_feed_time_ = now + context_.options.feed_interval;
+    if (now >= next_feed_time_) send_feeds(now);
     return std::min({lease_check_time_, catch_up_time, identity_check_time,
-                     has_unsent_commits ? next_feed_time_ : MonotonicTime::max()});
+                     unfed_registrations_.empty() ? MonotonicTime::max() : next_feed_time_});
   }
 
   bool is_checking_identity() const override { return identity_check_.has_value(); }
@@ -194,10 +179,63 @@ class LogServiceImplementation final : public LogService {
   const LogServiceCounters& get_counters() const override { return context_.counters; }
 
  private:
-  struct Registration {
+  // A registration is in one queue for each event that its log waits for, so that a poll visits only
+  // the logs that can make progress. Its destructor removes it from them.
+  template <typename Tag>
+  using QueueHook =
+      boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  using ActiveHook = QueueHook<struct ActiveTag>;
+  using UnsyncedHook = QueueHook<struct UnsyncedTag>;
+  using UnfedHook = QueueHook<struct UnfedTag>;
+
+  struct Registration : ActiveHook, UnsyncedHook, UnfedHook {
     std::shared_ptr<HostedLog> log;
-    bool is_active = false;
   };
+
+  template <typename Hook>
+  struct Queue : boost::intrusive::list<Registration, boost::intrusive::base_hook<Hook>,
+                                        boost::intrusive::constant_time_size<false>> {
+    void add_registration(Registration& registration) {
+      if (!registration.Hook::is_linked()) this->push_back(registration);
+    }
+  };
+
+  void activate_synced_logs() {
+    const std::uint64_t sequence = context_.storage.get_synced_sequence();
+    if (std::exchange(polled_synced_sequence_, sequence) == sequence) return;
+    unsynced_registrations_.clear_and_dispose(
+        [this](Registration* registration) { activate_registration(*registration); });
+  }
+
+  void poll_active_logs(MonotonicTime now) {
+    for (auto next = active_registrations_.begin(); next != active_registrations_.end();) {
+      Registration& registration = *next++;
+      HostedLog& log = *registration.log;
+      log.send_synced_replies();
+      log.send_status_if_changed(now);
+      lease_check_time_ = std::min(lease_check_time_, log.get_lease_check_time());
+      if (log.has_unsent_commits()) unfed_registrations_.add_registration(registration);
+      // The storage sequences a large entry without advancing its synced sequence.
+      if (log.has_unsequenced_match()) continue;
+      registration.ActiveHook::unlink();
+      if (log.is_waiting_for_sync()) {
+        unsynced_registrations_.add_registration(registration);
+      } else if (log.is_unused()) {
+        registrations_.erase(log.get_shard_id());
+      }
+    }
+  }
+
+  void send_feeds(MonotonicTime now) {
+    if (unfed_registrations_.empty()) return;
+    next_feed_time_ = now + context_.options.feed_interval;
+    unfed_registrations_.remove_if([](const Registration& registration) {
+      HostedLog& log = *registration.log;
+      if (log.has_unsent_commits()) log.send_feeds();
+      return !log.has_unsent_commits();
+    });
+  }
 
   // Returns the log's registration, and has poll() visit it. An absent log has one while it is
   // watched.
@@ -258,8 +296,7 @@ class LogServiceImplementation final : public LogService {
   }
 
   void activate_registration(Registration& registration) {
-    if (!std::exchange(registration.is_active, true))
-      active_registrations_.push_back(&registration);
+    active_registrations_.add_registration(registration);
   }
 
   ConfirmerId get_confirmer_id(ConnectionId connection) const {
@@ -320,7 +357,10 @@ class LogServiceImplementation final : public LogService {
 
   ServiceContext context_;
   std::map<ShardId, Registration> registrations_;
-  std::vector<Registration*> active_registrations_;
+  Queue<ActiveHook> active_registrations_;      // The next poll visits these.
+  Queue<UnsyncedHook> unsynced_registrations_;  // These wait for a sync.
+  Queue<UnfedHook> unfed_registrations_;        // These wait for next_feed_time_.
+  std::uint64_t polled_synced_sequence_ = 0;
   CatchUp catch_up_;
   std::optional<IdentityCheck> identity_check_;
   MonotonicTime lease_check_time_ = MonotonicTime::max();
