@@ -8,10 +8,9 @@ namespace {
 // Replay gets a larger share of the loop while the next message has waited for longer.
 constexpr Duration kMaxReplayDelay = 5ms;
 
-bool has_shard_id(const MessageBody& body) {
-  return !std::holds_alternative<ConfirmationResult>(body) &&
-         !std::holds_alternative<AcknowledgementReport>(body) &&
-         !std::holds_alternative<LeaseResult>(body);
+bool has_shard_id(const MessageHeader& header) {
+  return !header.has_body<ConfirmationResult>() && !header.has_body<AcknowledgementReport>() &&
+         !header.has_body<LeaseResult>();
 }
 
 }  // namespace
@@ -28,16 +27,17 @@ void FeedDeferrer::handle_disconnected(ConnectionId connection) {
 }
 
 void FeedDeferrer::handle_message(ConnectionId connection, std::string_view bytes) {
-  const std::optional<Message> message = decode_message(bytes);
-  if (message && std::holds_alternative<FeedData>(message->body)) {
-    Queue& queue = queues_[message->shard_id];
+  const std::optional<MessageHeader> header = decode_message_header(bytes);
+  if (header && header->has_body<FeedData>()) {
+    const MonotonicTime now = environment_.get_time();
+    Queue& queue = queues_[header->shard_id];
     if (queue.empty()) nonempty_queues_.push_back(&queue);
-    queue.push_back({connection, environment_.get_time(), std::string(bytes)});
-    schedule_step();
+    queue.push_back({connection, now, std::string(bytes)});
+    schedule_step(now);
     return;
   }
-  if (message && !nonempty_queues_.empty() && has_shard_id(message->body)) {
-    const auto entry = queues_.find(message->shard_id);
+  if (header && !nonempty_queues_.empty() && has_shard_id(*header)) {
+    const auto entry = queues_.find(header->shard_id);
     if (entry != queues_.end()) drain_queue(entry->second);
   }
   client_.handle_message(connection, bytes);
@@ -49,12 +49,12 @@ void FeedDeferrer::run_step() {
   nonempty_queues_.pop_front();
   deliver_first_message(queue);
   if (!queue.empty()) nonempty_queues_.push_back(&queue);
-  if (!nonempty_queues_.empty()) schedule_step();
+  if (!nonempty_queues_.empty()) schedule_step(environment_.get_time());
   environment_.request_poll();
 }
 
-void FeedDeferrer::schedule_step() {
-  const Duration delay = environment_.get_time() - nonempty_queues_.front()->front().arrival_time;
+void FeedDeferrer::schedule_step(MonotonicTime now) {
+  const Duration delay = now - nonempty_queues_.front()->front().arrival_time;
   job_.schedule(delay > kMaxReplayDelay ? io::BackgroundGroup::kCatchUp
                                         : io::BackgroundGroup::kReplay);
 }

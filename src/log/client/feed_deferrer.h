@@ -35,7 +35,7 @@ class FeedDeferrer final : public ProtocolHandler {
   using Queue = std::deque<DeferredMessage>;
 
   void run_step();
-  void schedule_step();
+  void schedule_step(MonotonicTime now);
   void deliver_first_message(Queue& queue);
   void drain_queue(Queue& queue);
 

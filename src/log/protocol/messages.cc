@@ -11,6 +11,15 @@ bool can_vote_for(const AcceptorState& state, Incarnation incarnation, const Mem
          state.voting_generation == successor.predecessor->generation;
 }
 
+Message::Message() = default;
+
+std::optional<MessageHeader> decode_message_header(std::string_view bytes) {
+  ByteReader reader(bytes);
+  MessageHeader header;
+  decode_value(reader, header);
+  return reader.has_failed() ? std::nullopt : std::optional(header);
+}
+
 std::optional<Message> decode_message(std::string_view bytes) {
   ByteReader reader(bytes);
   std::optional<Message> message(std::in_place);

@@ -3,6 +3,7 @@
 // a payload of encoded entries. docs/contributors/log-protocol.md describes the exchanges.
 #pragma once
 
+#include <boost/mp11/algorithm.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -337,6 +338,9 @@ using MessageBody =
                  ConfirmationResult, AcknowledgementReport>;
 
 struct Message {
+  // An implicit constructor would clear all 2 KiB of `body`.
+  Message();
+
   ShardId shard_id = 0;  // A message that concerns many shards leaves it 0.
   MessageBody body;
   std::string_view payload;
@@ -344,6 +348,19 @@ struct Message {
 
 // Returns nothing if `bytes` is malformed. The payload points into `bytes`.
 std::optional<Message> decode_message(std::string_view bytes);
+
+struct MessageHeader {
+  ShardId shard_id = 0;
+  std::size_t body_index = 0;
+
+  template <typename Body>
+  bool has_body() const {
+    return body_index == boost::mp11::mp_find<MessageBody, Body>::value;
+  }
+};
+
+// Decodes only the start of a message, whose body may still be malformed.
+std::optional<MessageHeader> decode_message_header(std::string_view bytes);
 
 // Encodes messages into a reused buffer and sends them.
 class MessageSender {
