@@ -13,6 +13,14 @@ namespace {
 constexpr Duration kWatchInterval = 1s;
 constexpr Duration kClockSampleInterval = ShardClock::kMaxSampleAge / 2;
 
+// The watches of all shards at once would hold every worker and log node for milliseconds, so each
+// shard has a phase within kWatchInterval. See journal/log-tail-latency.md.
+MonotonicTime get_next_watch_time(MonotonicTime now, ShardId shard_id) {
+  constexpr int kPhaseCount = 101;  // It is prime, because a worker's shard IDs have a stride.
+  const Duration phase = kWatchInterval * (shard_id % kPhaseCount) / kPhaseCount;
+  return get_next_tick(now + phase, kWatchInterval) - phase;
+}
+
 }  // namespace
 
 QuorumSession::QuorumSession(ClientContext& context, SessionOwner& owner, SessionOptions options,
@@ -66,7 +74,7 @@ MonotonicTime QuorumSession::poll(MonotonicTime now) {
   if (is_interrupted_ && !is_follower()) become_follower("it was told not to campaign");
   is_interrupted_ = false;
   if (now >= next_watch_time_) [[unlikely]] {
-    next_watch_time_ = get_next_tick(now, kWatchInterval);
+    next_watch_time_ = get_next_watch_time(now, shard_id_);
     members_.schedule_watches();
     if (Replicator* replicator = find_replicator()) replicator->run_maintenance();
   }
