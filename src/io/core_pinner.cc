@@ -57,6 +57,7 @@ void CorePinner::finish_period(MonotonicTime now, Duration idle_duration,
   ThreadActivity activity{.period = take_increase(period_start_, now),
                           .wakeup_count = take_increase(wakeup_count_, wakeup_count)};
   activity.busy_duration = activity.period - take_increase(idle_duration_, idle_duration);
+  utilization_ = to_seconds(activity.busy_duration) / to_seconds(activity.period);
   if (is_pinned()) {
     activity.run_queue_duration =
         take_increase(run_queue_duration_, read_run_queue_duration(scheduler_statistics_));
@@ -64,7 +65,7 @@ void CorePinner::finish_period(MonotonicTime now, Duration idle_duration,
   if (!policy_.should_be_pinned(is_pinned(), activity)) {
     unpin_thread();
   } else if (!is_pinned() && !try_pin_thread(preferred_cores_) &&
-             activity.busy_duration >= kMinSharedCoreUtilization * activity.period) {
+             utilization_ >= kMinSharedCoreUtilization) {
     try_pin_thread(shared_cores_);
   }
 }

@@ -40,6 +40,8 @@ class CorePinner {
   ~CorePinner() { unpin_thread(); }
 
   bool is_pinned() const { return reservation_.is_valid(); }
+  // Returns the part of the last period in which the thread was busy.
+  double get_utilization() const { return utilization_; }
 
   // `idle_duration` and `wakeup_count` are the thread's totals.
   void update(MonotonicTime now, Duration idle_duration, std::uint64_t wakeup_count) {
@@ -62,6 +64,7 @@ class CorePinner {
   PinningPolicy policy_;
   FileDescriptor reservation_;
   FileDescriptor scheduler_statistics_;
+  double utilization_ = 0;
   // These are the totals at the start of the period.
   MonotonicTime period_start_;
   Duration idle_duration_{};

@@ -22,9 +22,21 @@ constexpr Duration kMaxUrgentDuration = 10ms;
 // (journal/saturated-shard.md).
 constexpr int kSendDurationFactor = 2;
 constexpr Duration kMinSendDuration = 100us;
+// A pinned loop that is this busy polls for kSaturatedPollDuration before it sleeps. Its short sleeps
+// would save little CPU time, and each wake-up costs the waker about as much as the send itself
+// (journal/log-tail-latency.md).
+constexpr double kSaturatedUtilization = 0.6;
+constexpr Duration kSaturatedPollDuration = 300us;
 // A single stall counts for at most this long toward the mean delay.
 constexpr Duration kMaxDelayWeight = 1ms;
 constexpr Duration kMaxDelay = 10ms;
+
+Duration choose_poll_duration(const EventLoopOptions& options, const CorePinner* pinner) {
+  if (pinner == nullptr || !pinner->is_pinned()) return options.busy_poll_duration;
+  const bool is_saturated = pinner->get_utilization() >= kSaturatedUtilization;
+  return std::max({options.busy_poll_duration, options.pinned_poll_duration,
+                   is_saturated ? kSaturatedPollDuration : Duration()});
+}
 
 }  // namespace
 
@@ -183,9 +195,7 @@ bool EventLoop::wait_for_events(MonotonicTime deadline) {
   urgent_poll_time_ = now;
   if (!has_events) return false;
   ++wakeup_count_;
-  const bool is_pinned = core_pinner_ && core_pinner_->is_pinned();
-  busy_poll_deadline_ = now + std::max(options_.busy_poll_duration,
-                                       is_pinned ? options_.pinned_poll_duration : Duration());
+  busy_poll_deadline_ = now + choose_poll_duration(options_, core_pinner_.get());
   return true;
 }
 
