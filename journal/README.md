@@ -25,6 +25,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 
 - [log-storage.md](log-storage.md): All logs of a node share one preallocated journal, and segments are written behind it.
 - [journal-writes.md](journal-writes.md): The event loop writes the journal with Linux AIO, unless the core of the disk's interrupt is busy.
+- [log-tail-latency.md](log-tail-latency.md): The slowest writes waited for aligned timers, wake-ups and deletions, so watches are spread and a mostly busy loop polls.
 - [snapshots.md](snapshots.md): A snapshot scans the keys and writes each one before its first change, without `fork()`.
 - [snapshot-load.md](snapshot-load.md): A large snapshot is read over up to 32 connections, and from both other sites if its own has none.
 - [snapshot-storage.md](snapshot-storage.md): Log nodes pace snapshot I/O, and converge on the newest snapshot by comparing with each other.

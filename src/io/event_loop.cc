@@ -22,9 +22,9 @@ constexpr Duration kMaxUrgentDuration = 10ms;
 // (journal/saturated-shard.md).
 constexpr int kSendDurationFactor = 2;
 constexpr Duration kMinSendDuration = 100us;
-// A pinned loop that is this busy polls for kSaturatedPollDuration before it sleeps. Its short sleeps
-// would save little CPU time, and each wake-up costs the waker about as much as the send itself
-// (journal/log-tail-latency.md).
+// A pinned loop that is this busy polls for kSaturatedPollDuration before it sleeps. Its short
+// sleeps would save little CPU time, and each wake-up costs the waker about as much as the send
+// itself (journal/log-tail-latency.md).
 constexpr double kSaturatedUtilization = 0.6;
 constexpr Duration kSaturatedPollDuration = 300us;
 // A single stall counts for at most this long toward the mean delay.

@@ -179,8 +179,8 @@ class LogServiceImplementation final : public LogService {
   const LogServiceCounters& get_counters() const override { return context_.counters; }
 
  private:
-  // A registration is in one queue for each event that its log waits for, so that a poll visits only
-  // the logs that can make progress. Its destructor removes it from them.
+  // A registration is in one queue for each event that its log waits for, so that a poll visits
+  // only the logs that can make progress. Its destructor removes it from them.
   template <typename Tag>
   using QueueHook =
       boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,

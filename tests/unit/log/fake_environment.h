@@ -4,7 +4,7 @@
 
 namespace keelkv::log {
 
-class FakeEnvironment final : public Environment {
+class FakeEnvironment : public Environment {
  public:
   MonotonicTime get_time() const override { return {}; }
   UnixMilliseconds get_unix_time() const override { return 0; }
