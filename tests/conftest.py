@@ -127,16 +127,34 @@ def cluster(start_cluster: Callable[..., LocalCluster]) -> LocalCluster:
     return start_cluster()
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
-    """Returns a three-shard cluster for the tests of one module that inject no fault."""
-    directory = tmp_path_factory.mktemp("shared")
+@contextmanager
+def run_shared_cluster(directory: Path, **options: Any) -> Iterator[LocalCluster]:
     with (
         use_memory_directory(directory) as parent,
-        LocalCluster(parent / "cluster", shard_count=3) as running_cluster,
+        LocalCluster(parent / "cluster", shard_count=3, **options) as running_cluster,
     ):
         yield running_cluster
     shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """Returns a three-shard cluster for the tests of one module that inject no fault."""
+    with run_shared_cluster(tmp_path_factory.mktemp("shared")) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def routed_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """Works like shared_cluster. Each site has a router to the standalone endpoints, and requests
+    wait out the stalls of a busy machine.
+    """
+    with run_shared_cluster(
+        tmp_path_factory.mktemp("routed"),
+        settings={"server.write_timeout": "20s"},
+        up_arguments=["--routers", "standalone"],
+    ) as running_cluster:
+        yield running_cluster
 
 
 @pytest.fixture

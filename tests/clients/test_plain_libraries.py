@@ -1,4 +1,4 @@
-"""Libraries and tools that assume one Redis work on the standalone endpoint."""
+"""Libraries and tools that assume one Redis work on the standalone endpoint and its router."""
 
 import json
 import re
@@ -19,9 +19,9 @@ EXPECTED_RESULTS = {
 }
 
 
-@pytest.fixture(scope="module")
-def addresses(shared_cluster):
-    return shared_cluster.get_endpoints("standalone")[:2]
+@pytest.fixture(scope="module", params=["standalone", "router"])
+def addresses(request, routed_cluster):
+    return routed_cluster.get_entry_addresses(request.param)[:2]
 
 
 def run_program(*command, standard_input=b""):

@@ -274,6 +274,12 @@ class LocalCluster(ManagedCluster):
         """Returns the status of the site's router: its pid, address and metrics_address."""
         return next(router for router in self.get_status()["routers"] if router["site"] == site)
 
+    def get_entry_addresses(self, kind: str) -> list[str]:
+        """Returns the endpoints of one of ENDPOINT_KINDS, or for "router" the sites' routers."""
+        if kind != "router":
+            return self.get_endpoints(kind)
+        return [router["address"] for router in self.get_status()["routers"]]
+
     def connect_to_router(self, site: str = "a", timeout_s: float = 30) -> Connection:
         return Connection(self.get_router(site)["address"], timeout_s)
 

@@ -1,12 +1,16 @@
 """Commands without keys give whole answers on endpoints while slots move and nodes fail."""
 
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from harness import Connection, ReplyError, wait_until
 from harness.info import read_info
 from harness.keyspace import add_keys, scan_keys
+from harness.resp import is_listening, split_address, wait_for_input
 
+# Requests wait out the stalls of a busy machine.
+SETTINGS = {"server.write_timeout": "20s"}
 LIBRARY = "#!lua name=shop\nredis.register_function('price', function() return {} end)"
 
 
@@ -29,7 +33,7 @@ def run_during_reshardings(cluster, shard_counts, check):
 
 
 def test_reads_and_code_are_whole_during_reshardings(start_cluster):
-    cluster = start_cluster(shard_count=2)
+    cluster = start_cluster(shard_count=2, settings=SETTINGS)
     with cluster.connect_to_endpoint() as connection:
         keys = add_keys(connection, 1000)
         loaded_sha = connection.execute("SCRIPT", "LOAD", "return 7")
@@ -55,7 +59,7 @@ def test_flush_deletes_all_earlier_keys_and_no_later_one_during_reshardings(star
         keys = add_keys(second, 200, prefix=f"{round_index}:")
         assert sorted(first.execute("KEYS", "*")) == keys
 
-    run_during_reshardings(start_cluster(shard_count=2), [3, 2], check)
+    run_during_reshardings(start_cluster(shard_count=2, settings=SETTINGS), [3, 2], check)
 
 
 def test_commands_cover_the_cluster_while_nodes_fail(start_cluster):
@@ -82,3 +86,32 @@ def test_commands_cover_the_cluster_while_nodes_fail(start_cluster):
         cluster.pause_nodes("data-c1", "log-b1", "log-c1")
         wait_until(has_only_own_node, "INFO has the figures of the remaining copies")
         assert connection.execute_pipeline([("DBSIZE",)])[0].code == "UNAVAILABLE"
+
+
+def test_nothing_uses_the_addresses_of_a_removed_node(start_cluster):
+    up_arguments = ["--data-nodes", 2, "--routers", "standalone"]
+    cluster = start_cluster(shard_count=2, settings=SETTINGS, up_arguments=up_arguments)
+    old_addresses = [
+        cluster.get_node("data-a1")["address"],
+        cluster.get_node_endpoint("data-a1", "standalone"),
+    ]
+    with ExitStack() as cleanup:
+        client = cleanup.enter_context(cluster.connect_to_router("a"))
+        keys = add_keys(client, 50)
+        cluster.run_cluster("remove-node", "--name", "data-a1")
+        cluster.kill_nodes("data-a1")
+        wait_until(lambda: not any(map(is_listening, old_addresses)), "the ports are closed")
+        listeners = [
+            cleanup.enter_context(socket.create_server(split_address(address)))
+            for address in old_addresses
+        ]
+
+        def are_addresses_unused():
+            assert sorted(client.execute("KEYS", "*")) == keys
+            used_listeners = wait_for_input(listeners, timeout_s=2)
+            for listener in used_listeners:
+                listener.accept()[0].close()
+            return not used_listeners
+
+        wait_until(are_addresses_unused, "no process connects to the removed node")
+        assert read_info(client)["data_nodes"] == "5"

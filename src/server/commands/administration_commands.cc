@@ -127,7 +127,7 @@ constexpr std::array kCommands{
 constexpr NodeCommand kNodeCommands[] = {
     {"config|resetstat", NodeCommand::Effect::kChanges, execute_config_resetstat},
     {"hotkeys", NodeCommand::Effect::kLists, execute_hotkeys, merge_hot_keys},
-    {"script|flush", NodeCommand::Effect::kReads, forget_scripts},
+    {"script|flush", NodeCommand::Effect::kNotifies, forget_scripts},
 };
 
 }  // namespace

@@ -12,8 +12,6 @@ namespace {
 using commands::Arguments;
 using resp::Reply;
 
-// This is below the socket timeouts of stock clients.
-constexpr Duration kQueryTimeout = 1500ms;
 constexpr std::size_t kMaxSmallRequestBytes = 16 * kKiB;
 constexpr std::size_t kMaxRequestBytes = 4 * kMiB;
 
@@ -58,6 +56,7 @@ std::optional<Reply> execute_on_worker(Worker& worker, const NodeCommand& comman
 
 void write_answers(Session& session, const NodeCommand& command, Arguments arguments,
                    const control::NodeAnswers& answers, resp::ReplyWriter& reply) {
+  if (command.effect == NodeCommand::Effect::kNotifies) return reply.write_ok();
   if (command.effect == NodeCommand::Effect::kChanges && !answers.silent_nodes.empty()) {
     commands::throw_error(
         "UNCERTAIN node {} did not answer in time, and may not have executed '{}'",
@@ -99,10 +98,12 @@ void execute_on_nodes(Session& session, Arguments arguments) {
   const bool is_large =
       command.effect == NodeCommand::Effect::kLists || request_bytes > kMaxSmallRequestBytes;
   const auto words = std::make_shared<const OwnedArguments>(arguments);
-  session.get_port().get_node().control_plane->query_nodes(
+  const NodeContext& node = session.get_port().get_node();
+  node.control_plane->query_nodes(
       {.query = {{arguments.begin(), arguments.end()}, get_client_id(session)},
        .kind = is_large ? control::QueryKind::kLarge : control::QueryKind::kSmall,
-       .timeout = kQueryTimeout,
+       // By default, this is below the socket timeouts of stock clients.
+       .timeout = node.configuration.server.write_timeout,
        .callback = [resume = session.suspend(), &command, words](const auto& answers) {
          resume([&command, words, answers](Session& caller, resp::ReplyWriter& reply) {
            write_answers(caller, command, words->get(), *answers, reply);

@@ -44,10 +44,15 @@ struct MergeCall {
 };
 
 struct NodeCommand {
-  enum class Effect : std::uint8_t { kReads, kLists, kChanges };
+  enum class Effect : std::uint8_t {
+    kReads,
+    kLists,  // The reply may be large.
+    kChanges,
+    kNotifies,  // The client gets OK even if no node answers.
+  };
 
   std::string_view name;
-  Effect effect = Effect::kReads;  // The reply of kLists may be large.
+  Effect effect = Effect::kReads;
   PortHandler execute = nullptr;
   // If this is null, the replies of all ports are equal.
   resp::Reply (*merge)(const MergeCall& call, ReplyParts&& parts) = nullptr;

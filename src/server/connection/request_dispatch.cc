@@ -335,7 +335,7 @@ void ClientConnection::handle_error_reply(const Failure* failure, std::size_t re
     // Like Outcome::kBehindFailedWrite, a gateway's own refusal of a block is no further failure.
     if (may_write && !(channel_ && is_block && failure->repeats_earlier_failure))
       record_write_failure(*failure);
-    if (endpoint_channel_ != nullptr) endpoint_channel_->record_refusal();
+    if (endpoint_channel_ != nullptr) endpoint_channel_->record_own_reply();
   }
   if (find_command_queue() != nullptr && endpoint_channel_ == nullptr)
     resend_guard_.handle_queuing_error(failure, reply_begin);

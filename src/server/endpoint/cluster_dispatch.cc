@@ -49,6 +49,7 @@ class CommandCall final : public ConnectionCall {
   bool is_finished() const { return is_finished_; }
 
   void finish_with_reply(std::string_view reply) override {
+    connection_.find_endpoint_channel()->record_own_reply();
     finish([&] {
       // The endpoints must forget which shards have a script.
       const bool is_passed_on =

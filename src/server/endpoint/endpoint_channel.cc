@@ -94,7 +94,7 @@ void EndpointChannel::request_acknowledgement() {
   routing_->source.request_acknowledgement();
 }
 
-void EndpointChannel::record_refusal() {
+void EndpointChannel::record_own_reply() {
   if (!routing_) return;
   routing_->unstored_replies.add_reply(
       {routing_->source.get_request_identity().stamp, /*attempt=*/0, std::nullopt},

@@ -54,8 +54,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   bool has_single_shard() const { return streams_.has_single_shard(); }
   // Returns the ID that the changes of this connection's writes have in a feed.
   std::uint64_t get_writer_id() const { return make_writer_id(get_origin().id, client_id_); }
-  // The connection itself has refused its current request.
-  void record_refusal();
+  // The connection itself has refused its current request, or answered it from internal ones.
+  void record_own_reply();
 
   // --- For commands that cover the cluster ---
 

@@ -145,7 +145,7 @@ bool RoutedSession::is_exempt() const {
   if (connection_->has_forwarded_request()) return false;
   const CommandSpec* const spec = connection_->get_last_command();
   return connection_->get_request_state() == RequestState::kAuthorizing
-             ? is_cluster_change(*spec)
+             ? is_cluster_change(*spec) || channel.has_unanswered_request()
              : connection_->has_pending_request() || connection_->find_large_request() != nullptr;
 }
 

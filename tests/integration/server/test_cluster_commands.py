@@ -1,4 +1,4 @@
-"""On an endpoint, commands without keys cover the whole cluster."""
+"""On an endpoint and through a router, commands without keys cover the whole cluster."""
 
 import hashlib
 from collections import Counter
@@ -13,15 +13,15 @@ from harness.keyspace import add_keys, scan_keys
 LIBRARY = "#!lua name=shop\nredis.register_function('price', function() return {} end)"
 
 
-@pytest.fixture(params=ENDPOINT_KINDS)
+@pytest.fixture(params=[*ENDPOINT_KINDS, "router"])
 def kind(request):
     return request.param
 
 
 @pytest.fixture
-def connect(shared_cluster, kind):
+def connect(routed_cluster, kind):
     """Returns a function that connects to the endpoint of a site. The cluster is empty at first."""
-    addresses = dict(zip("abc", shared_cluster.get_endpoints(kind), strict=True))
+    addresses = dict(zip("abc", routed_cluster.get_entry_addresses(kind), strict=True))
     with ExitStack() as cleanup:
 
         def open_connection(site="a"):
@@ -34,8 +34,8 @@ def connect(shared_cluster, kind):
 
 
 @pytest.fixture(scope="module")
-def shard_keys(shared_cluster):
-    return [shared_cluster.find_key_in_shard(shard_id) for shard_id in range(3)]
+def shard_keys(routed_cluster):
+    return [routed_cluster.find_key_in_shard(shard_id) for shard_id in range(3)]
 
 
 def compute_sha(script):
@@ -163,10 +163,10 @@ def test_watch_outlasts_commands_that_cover_the_cluster(connect, shard_keys):
         assert client.execute_pipeline(block)[2] == (None if has_conflict else [result])
 
 
-def test_script_that_a_shard_has_lost_is_copied_again(shared_cluster, client, shard_keys):
+def test_script_that_a_shard_has_lost_is_copied_again(routed_cluster, client, shard_keys):
     call = ("EVALSHA", client.execute("SCRIPT", "LOAD", "return 4"), 1, shard_keys[1])
     assert client.execute(*call) == 4
-    with shared_cluster.connect_to_primary(1) as primary:
+    with routed_cluster.connect_to_primary(1) as primary:
         primary.execute("SCRIPT", "FLUSH")
     assert_error(client, "NOSCRIPT", *call)
     assert client.execute(*call) == 4
@@ -216,7 +216,8 @@ def test_info_describes_the_cluster(connect, kind, shard_keys):
     info = wait_until(read_complete_info, "all nodes report all keys")
     assert info["cmdstat_set"].startswith("calls=31,")
     assert int(info["connected_clients"]) >= 2
-    assert (info["redis_mode"], info["role"], info["loading"]) == (kind, "master", "0")
+    assert info["redis_mode"] == ("cluster" if kind == "cluster" else "standalone")
+    assert (info["role"], info["loading"]) == ("master", "0")
     assert info["cluster_enabled"] == str(int(kind == "cluster"))
     assert client.execute("CONFIG", "GET", "cluster-enabled")[1] == (
         "yes" if kind == "cluster" else "no"

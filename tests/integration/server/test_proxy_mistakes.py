@@ -11,9 +11,9 @@ from harness.info import read_info
 MIB = 2**20
 
 
-@pytest.fixture(scope="module", params=ENDPOINT_KINDS)
-def address(request, shared_cluster):
-    return shared_cluster.get_endpoints(request.param)[0]
+@pytest.fixture(scope="module", params=[*ENDPOINT_KINDS, "router"])
+def address(request, routed_cluster):
+    return routed_cluster.get_entry_addresses(request.param)[0]
 
 
 @pytest.fixture
@@ -27,8 +27,8 @@ def connect(address):
         yield open_connection
 
 
-def test_stopped_script_shifts_no_reply(connect, shared_cluster):
-    keys = [shared_cluster.find_key_in_shard(shard_id) for shard_id in range(3)]
+def test_stopped_script_shifts_no_reply(connect, routed_cluster):
+    keys = [routed_cluster.find_key_in_shard(shard_id) for shard_id in range(3)]
     clients = [connect() for _ in range(6)]
     for index, client in enumerate(clients):
         if index == 0:
@@ -97,9 +97,9 @@ def test_client_that_does_not_read_takes_bounded_memory(connect):
     assert count_calls() < request_count / 2
 
 
-def test_transactions_open_no_connections(client, shared_cluster):
+def test_transactions_open_no_connections(client, routed_cluster):
     def count_descriptors():
-        return len(os.listdir(f"/proc/{shared_cluster.get_node('data-a1')['pid']}/fd"))
+        return len(os.listdir(f"/proc/{routed_cluster.get_node('data-a1')['pid']}/fd"))
 
     def run_transactions(count):
         for index in range(count):

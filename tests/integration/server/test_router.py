@@ -177,6 +177,36 @@ def test_resend_shortens_the_timeout_only_of_a_blocking_command(setup):
     assert consumer.read_reply() is None
 
 
+def test_read_of_all_shards_whose_reply_is_lost_precedes_the_next_write(setup):
+    setup.start_proxied_router()
+    client = setup.connect()
+    setup.proxy.drop_replies()
+    commands = [("KEYS", "later*"), ("SET", "later", 1), ("KEYS", "later*")]
+    assert client.execute_pipeline(commands) == [[], "OK", ["later"]]
+
+
+def test_flush_whose_reply_is_lost_is_not_repeated(setup):
+    setup.start_proxied_router()
+    client, other_client = setup.connect(), setup.connect_directly()
+    other_client.execute("SET", "flushed", 1)
+    setup.proxy.drop_replies()
+    client.send_command("FLUSHALL")
+    wait_until(lambda: not other_client.execute("GET", "flushed"), "the key is flushed")
+    other_client.execute("SET", "flushed", 2)
+    reply = client.read_reply()
+    assert reply == "OK" or reply.code == "UNCERTAIN"
+    assert other_client.execute("GET", "flushed") == "2"
+
+
+def test_evalsha_whose_reply_is_lost_copies_its_script_and_executes_once(setup):
+    setup.start_proxied_router()
+    client, key = setup.connect(), setup.cluster.find_key_in_shard(1, "copied")
+    with setup.cluster.connect_to_primary(0) as primary:
+        sha = primary.execute("SCRIPT", "LOAD", "return redis.call('INCRBY', KEYS[1], 3)")
+    setup.proxy.drop_replies()
+    assert client.execute_pipeline([("EVALSHA", sha, 1, key)] * 2) == [3, 6]
+
+
 def test_topology_names_only_the_router(setup):
     setup.start_proxied_router()
     client = setup.connect()
