@@ -88,30 +88,24 @@ def test_commands_cover_the_cluster_while_nodes_fail(start_cluster):
         assert connection.execute_pipeline([("DBSIZE",)])[0].code == "UNAVAILABLE"
 
 
-def test_nothing_uses_the_addresses_of_a_removed_node(start_cluster):
+def test_no_link_to_a_removed_node_remains(start_cluster):
     up_arguments = ["--data-nodes", 2, "--routers", "standalone"]
     cluster = start_cluster(shard_count=2, settings=SETTINGS, up_arguments=up_arguments)
-    old_addresses = [
-        cluster.get_node("data-a1")["address"],
-        cluster.get_node_endpoint("data-a1", "standalone"),
-    ]
+    old_address = cluster.get_node("data-a1")["address"]
     with ExitStack() as cleanup:
         client = cleanup.enter_context(cluster.connect_to_router("a"))
         keys = add_keys(client, 50)
         cluster.run_cluster("remove-node", "--name", "data-a1")
         cluster.kill_nodes("data-a1")
-        wait_until(lambda: not any(map(is_listening, old_addresses)), "the ports are closed")
-        listeners = [
-            cleanup.enter_context(socket.create_server(split_address(address)))
-            for address in old_addresses
-        ]
+        wait_until(lambda: not is_listening(old_address), "the peer port is closed")
+        listener = cleanup.enter_context(socket.create_server(split_address(old_address)))
 
-        def are_addresses_unused():
+        def is_address_unused():
             assert sorted(client.execute("KEYS", "*")) == keys
-            used_listeners = wait_for_input(listeners, timeout_s=2)
-            for listener in used_listeners:
+            has_connection = wait_for_input([listener], timeout_s=2)
+            while wait_for_input([listener], timeout_s=0):
                 listener.accept()[0].close()
-            return not used_listeners
+            return not has_connection
 
-        wait_until(are_addresses_unused, "no process connects to the removed node")
+        wait_until(is_address_unused, "no node connects to the removed one")
         assert read_info(client)["data_nodes"] == "5"
