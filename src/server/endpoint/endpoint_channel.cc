@@ -179,6 +179,10 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
                               .is_exclusive = blocks,
                               .has_several_slots = has_several_slots});
   if (request == nullptr) return client_.postpone_request();
+  if (requests_.size() == 1 && client_.get_input().get_size() == client_request.bytes.size() &&
+      is_repeatable_read(spec)) {
+    request->flags |= kIsSingleRead;
+  }
   if (client_.find_tracker() != nullptr) [[unlikely]] {
     request->has_tracked_script = is_tracked_script(spec);
   }
@@ -246,6 +250,7 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
   }
   Request& request = add_request(slot, (command_flags & kWriteFlags) != 0);
   request.is_exclusive = is_exclusive;
+  if ((requests_[0].flags & kIsSingleRead) != 0) request.flags |= kFollowsSingleRead;
   if (ordering.has_several_slots) request.flags |= kHasSeveralSlots;
   if (client_.follows_failed_write()) [[unlikely]] {
     request.flags |= kFollowsFailedWrite;

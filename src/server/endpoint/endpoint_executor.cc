@@ -52,6 +52,7 @@ void EndpointExecutor::remove_ended_parts() {
 
 void EndpointExecutor::apply_users() {
   shared_session_.apply_users();
+  read_session_.apply_users();
   for (EndpointSession& session : own_sessions_) session.apply_users();
   for (const auto& session : pooled_sessions_) session->apply_users();
 }

@@ -39,6 +39,8 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
   PrimaryStream& get_primary_stream() const { return primary_stream_; }
   PortExecutor& get_port() const { return primary_stream_.get_port(); }
   EndpointSession& get_shared_session() { return shared_session_; }
+  // The shared session executes each request with kIsSingleRead here, where no write precedes it.
+  EndpointSession& get_read_session() { return read_session_; }
   std::size_t get_own_session_count() const { return own_session_count_; }
   void assign_session(RelayedClient& client);
   // Takes the session of `client`, which must not use either afterwards.
@@ -86,6 +88,7 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
   std::vector<std::unique_ptr<EndpointSession>> discarded_sessions_;
   std::string payload_buffer_;
   EndpointSession shared_session_{*this};
+  EndpointSession read_session_{*this};
 };
 
 }  // namespace keelkv::server

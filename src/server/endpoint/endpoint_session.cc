@@ -88,6 +88,7 @@ void EndpointSession::handle_wakeup() {
 
 void EndpointSession::finish_turn(bool is_input_exhausted) {
   end_parsing(is_input_exhausted);
+  if (std::exchange(has_passed_read_, false)) executor_.get_read_session().handle_wakeup();
   send_replies();
   schedule_further_turn();
   update_state();
@@ -159,6 +160,7 @@ bool EndpointSession::execute_request(ClientRequest& request, MonotonicTime& now
     if (try_divert_request(request)) [[unlikely]] {
       return true;
     }
+    if ((relayed.flags & kIsSingleRead) != 0 && try_pass_single_read(request, now)) return true;
   } else if (relayed.details && relayed.details->event) {
     get_watches().clear();
     skip_request();
@@ -427,8 +429,12 @@ void EndpointSession::skip_request() {
   const RelayedRequest& relayed = get_current_request();
   RelayedStream& stream = relayed.get_stream();
   RelayedClient* const client = stream.find_client(relayed.get_path(), relayed.client_id);
-  const bool is_ordinary = !relayed.details && !needs_own_session(*request.spec) &&
-                           (relayed.flags & (kFollowsWatch | kHasLostWatch)) == 0;
+  const bool is_ordinary =
+      !relayed.details && !needs_own_session(*request.spec) &&
+      (relayed.flags & (kFollowsWatch | kHasLostWatch)) == 0 &&
+      ((relayed.flags & kFollowsSingleRead) == 0 ||
+       executor_.get_read_session().find_last_held_request(relayed) == nullptr ||
+       reach_injection_point("bug_overtake_single_read"));
   const bool is_dropped =
       !relayed.get_path().is_active() || (client != nullptr && client->is_aborted);
   if (is_ordinary && !is_dropped &&
@@ -442,6 +448,23 @@ void EndpointSession::skip_request() {
   } else {
     is_dropped ? skip_request() : divert_request(request);
   }
+  return true;
+}
+
+// The read session has no input, so it takes no request that would wait in a shared session.
+inline bool EndpointSession::try_pass_single_read(ClientRequest& request, MonotonicTime& now) {
+  EndpointSession& session = executor_.get_read_session();
+  if (&session == this || is_waiting() || is_overdue_ || !session.can_execute() ||
+      get_port_executor().find_shard()->is_offloaded() ||
+      !get_authorization().may_proceed(request.spec->flags, now)) {
+    return false;
+  }
+  session.requests_.get_tail().push_back(std::move(get_current_request()));
+  skip_request();
+  session.get_output().get_gate().record_arrival(get_port_executor().get_read_round());
+  const bool is_consumed = session.execute_request(request, now);
+  KEELKV_CHECK(is_consumed, "{} waits in the read session", request.spec->name);
+  has_passed_read_ = true;
   return true;
 }
 
@@ -467,9 +490,13 @@ void EndpointSession::divert_request(const ClientRequest& request) {
   RelayedClient& client = relayed.get_stream().get_client(relayed.get_path(), relayed.client_id);
   if (!client.session) {
     executor_.assign_session(client);
-    client.session->follows_shared_reply_ = relayed.client_end_stamp != relayed.stamp &&
-                                            mark_last_reply(client) &&
-                                            !reach_injection_point("bug_overtake_shared_reply");
+    // At most one of the two has replies of the client.
+    for (EndpointSession* shared :
+         {&executor_.get_shared_session(), &executor_.get_read_session()}) {
+      RelayedRequest* const held = shared->find_last_held_request(relayed);
+      if (held == nullptr || reach_injection_point("bug_overtake_shared_reply")) continue;
+      client.session->follows_shared_reply_ = held->get_details().precedes_own_session = true;
+    }
   }
   EndpointSession& session = *client.session;
   if (relayed.details && relayed.details->is_large && !relayed.details->is_too_large) {
@@ -488,15 +515,16 @@ void EndpointSession::divert_request(const ClientRequest& request) {
   skip_request();
 }
 
-bool EndpointSession::mark_last_reply(const RelayedClient& client) {
+RelayedRequest* EndpointSession::find_last_held_request(const RelayedRequest& request) {
+  if (request.client_end_stamp == request.stamp) return nullptr;
   for (std::size_t index = finished_count_; index-- > released_count_;) {
-    RelayedRequest& request = requests_[index];
-    if (request.reply_bytes > 0 && request.client_id == client.id &&
-        request.context->path == client.path) {
-      return request.get_details().precedes_own_session = true;
+    RelayedRequest& held = requests_[index];
+    if (held.reply_bytes > 0 && held.client_id == request.client_id &&
+        held.context->path == request.context->path) {
+      return &held;
     }
   }
-  return false;
+  return nullptr;
 }
 
 void EndpointSession::apply_event(RelayedClient& client, const RelayedRequest& request) {

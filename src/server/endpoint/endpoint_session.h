@@ -13,9 +13,9 @@ namespace keelkv::server {
 // This stands in the input for an event or a large request, so that it gets its turn.
 inline constexpr std::string_view kPlaceholderRequest = "*1\r\n$7\r\nUNWATCH\r\n";
 
-// It is either the shared session of an EndpointExecutor, or one client's own. The shared one takes
-// the user and protocol of each request in turn. It undoes an attempt that does not finish at once,
-// and passes that request and the client's later ones to the client's own session.
+// It is either one of the two shared sessions of an EndpointExecutor, or one client's own. A shared
+// one takes the user and protocol of each request in turn. It undoes an attempt that does not
+// finish at once, and passes that request and the client's later ones to the client's own session.
 class EndpointSession final : public PrimarySession {
  public:
   explicit EndpointSession(EndpointExecutor& executor);
@@ -83,14 +83,16 @@ class EndpointSession final : public PrimarySession {
   // Once this is true, this session of one client starts nothing.
   bool is_cancelled() const;
 
-  // --- Only for the shared session ---
+  // --- Only for a shared session ---
 
   // Returns true if it has consumed the current request, which must not execute here.
   bool try_divert_request(const ClientRequest& request);
+  // Returns true if the read session has taken the current request.
+  bool try_pass_single_read(ClientRequest& request, MonotonicTime& now);
   bool must_wait_in_shared_session() const;
   void divert_request(const ClientRequest& request);
-  // Returns whether the gate has a reply of `client`, whose session then starts after that.
-  bool mark_last_reply(const RelayedClient& client);
+  // Returns the last request of `request`'s client whose reply is in the gate, or null.
+  RelayedRequest* find_last_held_request(const RelayedRequest& request);
   void apply_event(RelayedClient& client, const RelayedRequest& request);
 
   // --- For both kinds ---
@@ -122,6 +124,7 @@ class EndpointSession final : public PrimarySession {
   std::size_t released_count_ = 0;
   std::size_t finished_count_ = 0;
   boost::intrusive_ptr<const RelayedContext> context_;  // The session has its user and protocol.
+  bool has_passed_read_ = false;                        // This describes the current turn.
   // These four describe the current request.
   bool has_stored_outcome_ = false;  // The outcome table has decided it.
   bool is_overdue_ = false;

@@ -63,6 +63,10 @@ enum RequestFlags : std::uint16_t {
   // The request may execute twice. It has no receipt even if it stores a script, no receipt carries
   // its reply, and no later receipt refuses its resend.
   kIsInternalRead = 1 << 5,
+  // The request is a plain read, and its client has no other. It then waits for no other client's
+  // write. The client's later requests need the second flag until it is answered.
+  kIsSingleRead = 1 << 6,
+  kFollowsSingleRead = 1 << 7,
 };
 
 // Precedes the RESP bytes of a request: one command, or MULTI, a block's commands and EXEC.

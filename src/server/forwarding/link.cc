@@ -43,16 +43,18 @@ void Link::send_deferrable_item(StreamNumber number, const Item& item) {
 }
 
 void Link::append_item(StreamNumber number, const Item& item, std::string_view prefix) {
-  char header[6 * kMaxVarintBytes];
-  char* end = store_varint(header, number);
-  end = store_varint(end, std::to_underlying(item.type));
-  end = store_varint(end, item.session_index);
-  end = store_varint(end, item.sequence);
-  end = store_varint(end, item.value);
-  end = store_varint(end, prefix.size() + item.payload.size());
-  output_.append(header, static_cast<std::size_t>(end - header));
-  if (!prefix.empty()) output_.append(prefix);
-  output_.append(item.payload);
+  const std::size_t size = output_.size();
+  const std::size_t payload_bytes = prefix.size() + item.payload.size();
+  output_.resize_and_overwrite(size + (6 * kMaxVarintBytes) + payload_bytes,
+                               [&](char* data, std::size_t /*capacity*/) {
+                                 char* end = store_varint(data + size, number);
+                                 end = store_varint(end, std::to_underlying(item.type));
+                                 end = store_varint(end, item.session_index);
+                                 end = store_varint(end, item.sequence);
+                                 end = store_varint(end, item.value);
+                                 end = store_varint(end, payload_bytes);
+                                 return store_bytes(store_bytes(end, prefix), item.payload) - data;
+                               });
 }
 
 void Link::set_queued_bytes(std::size_t byte_count) {

@@ -206,6 +206,23 @@ TEST_P(EndpointStreamTest, ReplyWaitsForItsCommit) {
   EXPECT_FALSE(endpoint_->has_record);
 }
 
+TEST_P(EndpointStreamTest, SingleReadWaitsForNoOtherClientsWrite) {
+  send(1, {"INCR", "k"});
+  send(2, {"EXISTS", "k"}, kIsSingleRead);
+  EXPECT_THAT(take_replies(), ElementsAre("2 :0"));
+  EXPECT_THAT(run_until_idle(), ElementsAre("1 :1"));
+}
+
+TEST_P(EndpointStreamTest, NoRequestOvertakesItsClientsSingleRead) {
+  node_.copy.session->confirm_until(MonotonicTime::min());
+  send(1, {"EXISTS", "k"}, kIsSingleRead);
+  send(1, {"INCR", "k"}, kFollowsSingleRead);
+  send(2, {"INCR", "k"});
+  EXPECT_THAT(run_until_idle(), ElementsAre("2 :1"));
+  node_.copy.session->confirm_until(MonotonicTime::max());
+  EXPECT_THAT(run_until_idle(), ElementsAre("1 :0", "1 :2"));
+}
+
 TEST_P(EndpointStreamTest, EachRequestHasTheUserAndProtocolOfItsContext) {
   send(1, {"GET", "k"});
   RequestContext context = context_;
