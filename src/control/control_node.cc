@@ -210,6 +210,12 @@ Status ControlNode::listen(const io::PeerContext& context, const io::Endpoint& e
   return {};
 }
 
+void ControlNode::query_quorum(std::function<void(bool)> callback) {
+  system_log_.query_end([callback = std::move(callback)](const log::LogEnd& end) {
+    callback(end.position.has_value());
+  });
+}
+
 const ClusterMap& ControlNode::get_map() const {
   static const ClusterMap kEmptyMap;
   return system_log_.is_loaded() ? system_log_.get_map() : kEmptyMap;

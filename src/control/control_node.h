@@ -43,6 +43,8 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void report_copies(std::vector<CopyStatus> copies);
   void report_resident_memory(std::uint64_t resident_bytes);
   void unload_copy(ShardId shard_id, Lsn min_snapshot_lsn);
+  // See IsolationDetector::Query.
+  void query_quorum(std::function<void(bool)> callback);
   void begin_shutdown();
   void broadcast(std::string payload, std::optional<ShardId> shard_id,
                  std::size_t max_queued_bytes) {

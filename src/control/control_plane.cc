@@ -5,6 +5,7 @@
 
 #include "control/admin_commands.h"
 #include "control/control_node.h"
+#include "control/isolation_detector.h"
 #include "io/thread_pool.h"
 
 namespace keelkv::control {
@@ -62,6 +63,10 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::confirm_fan_out, query, std::move(callback));
   }
 
+  bool poll_isolation(bool is_urgent) override {
+    return isolation_detector_.poll_isolation(is_urgent);
+  }
+
   void query_nodes(ClusterQuery query) override {
     post(&ControlNode::query_nodes, std::move(query));
   }
@@ -96,6 +101,7 @@ class ControlThread final : public ControlPlane {
   }
 
   io::EventLoop loop_;
+  IsolationDetector isolation_detector_{loop_, std::bind_front(&ControlNode::query_quorum, &node_)};
   ControlNode node_;
   const std::size_t max_queue_bytes_;
   std::atomic<std::size_t> pending_broadcast_bytes_ = 0;

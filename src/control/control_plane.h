@@ -132,6 +132,9 @@ class ControlPlane {
   // count is positive.
   virtual void confirm_fan_out(const FanOutQuery& query, std::function<void(bool)> callback) = 0;
 
+  // See IsolationDetector::poll_isolation().
+  virtual bool poll_isolation(bool is_urgent) = 0;
+
   // Sends the query to every data node, including this one.
   virtual void query_nodes(ClusterQuery query) = 0;
 

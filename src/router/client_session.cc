@@ -144,13 +144,15 @@ void ClientSession::send_opening(Connection& link) {
   path_.replay = state_.subscriptions.bytes + state_.block.bytes;
   write_frame<RouterFrame>(
       link.get_output(),
-      OpenSession{.session_id = id_,
-                  .client_address = address_,
-                  .ticket = state_.ticket,
-                  .flags = state_.flags,
-                  .replay_count = state_.subscriptions.request_count + state_.block.request_count,
-                  .waiting_duration =
-                      requests_.empty() ? Duration::zero() : path_.open_time - waiting_since_});
+      OpenSession{
+          .session_id = id_,
+          .client_address = address_,
+          .ticket = state_.ticket,
+          .flags = state_.flags,
+          .replay_count = state_.subscriptions.request_count + state_.block.request_count,
+          .waiting_duration =
+              requests_.empty() ? Duration::zero() : path_.open_time - waiting_since_,
+          .used_timeout = requests_.empty() ? Duration::zero() : path_.open_time - timeout_start_});
 }
 
 bool ClientSession::send_input_part(Connection& link, bool may_start_requests) {
@@ -326,7 +328,7 @@ Status ClientSession::handle_frame(const SessionClosed& frame, MonotonicTime /*n
 bool ClientSession::check_timeout(MonotonicTime now, Duration timeout) {
   // The endpoint executes nothing for a client that does not read.
   if (is_client_stalled()) timeout_start_ = now;
-  if (now - timeout_start_ >= timeout / 2 && now - probe_time_ >= kProbeInterval) {
+  if (now - timeout_start_ >= timeout / 4 && now - probe_time_ >= kProbeInterval) {
     probe_time_ = now;
     path_.must_probe = true;
     router_.schedule_sending(*this);

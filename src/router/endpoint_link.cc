@@ -7,29 +7,32 @@ namespace {
 
 constexpr std::size_t kMaxUpgradeReplyBytes = kKiB;
 // With these, one stall of either process cannot make an endpoint count as slow.
-constexpr Duration kMaxRoundTripSample = 100ms;
-constexpr int kRoundTripSmoothing = 8;
+constexpr Duration kMaxDelaySample = 100ms;
+constexpr int kDelaySmoothing = 8;
 
 }  // namespace
 
 EndpointLink::EndpointLink(Host& host, const io::Endpoint& address, std::string_view site,
-                           bool& has_news)
+                           std::optional<Duration> min_round_trip_time, bool& has_news)
     : host_(host),
       has_news_(has_news),
       start_time_(host.read_clock()),
+      min_round_trip_time_(min_round_trip_time),
       connection_(host.connect(address, site, *this)) {
   connection_->get_output().append(kUpgradeRequest);
 }
 
 Duration EndpointLink::measure_silence(MonotonicTime now) const {
-  return is_heartbeat_pending_ ? now - std::max(heartbeat_time_, input_time_) : Duration::zero();
+  if (!is_heartbeat_pending_) return Duration::zero();
+  return now - std::max(heartbeat_time_ + min_round_trip_time_.value_or(0s), input_time_);
 }
 
-void EndpointLink::send_heartbeat(MonotonicTime now, Duration interval) {
+void EndpointLink::send_heartbeat(MonotonicTime now, Duration interval,
+                                  const Heartbeat& heartbeat) {
   if (is_heartbeat_pending_ || now - heartbeat_time_ < interval) return;
   is_heartbeat_pending_ = true;
   heartbeat_time_ = now;
-  write_frame<RouterFrame>(connection_->get_output(), Heartbeat{});
+  write_frame<RouterFrame>(connection_->get_output(), heartbeat);
 }
 
 std::size_t EndpointLink::handle_input(std::string_view input) {
@@ -74,8 +77,12 @@ Result<std::size_t> EndpointLink::read_input(std::string_view input) {
 void EndpointLink::handle_status(const EndpointStatus& status) {
   if (!status_ || status_->health != status.health) report_news();
   if (status.answers_heartbeat) {
-    const Duration sample = std::min(input_time_ - heartbeat_time_, kMaxRoundTripSample);
-    round_trip_time_ += (sample - round_trip_time_) / kRoundTripSmoothing;
+    const Duration sample = input_time_ - heartbeat_time_;
+    min_round_trip_time_ = std::min(min_round_trip_time_.value_or(sample), sample);
+    // The first sample includes the handshakes.
+    if (status_)
+      delay_ +=
+          (std::min(sample - *min_round_trip_time_, kMaxDelaySample) - delay_) / kDelaySmoothing;
     is_heartbeat_pending_ = false;
   }
   status_ = status;

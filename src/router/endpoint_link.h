@@ -24,15 +24,18 @@ class EndpointLink final : private io::StreamHandler {
 
   // The link sets `has_news`, and schedules a flush, when it is established, fails, or gets another
   // health or directory.
-  EndpointLink(Host& host, const io::Endpoint& address, std::string_view site, bool& has_news);
+  EndpointLink(Host& host, const io::Endpoint& address, std::string_view site,
+               std::optional<Duration> min_round_trip_time, bool& has_news);
 
   bool is_established() const { return status_.has_value() && !error_; }
   const std::optional<Error>& get_error() const { return error_; }
   MonotonicTime get_start_time() const { return start_time_; }
   MonotonicTime get_input_time() const { return input_time_; }
-  // Returns for how long the endpoint has sent nothing although it had a request to answer.
+  // Returns for how long the endpoint has sent nothing although an answer was due.
   Duration measure_silence(MonotonicTime now) const;
-  Duration get_round_trip_time() const { return round_trip_time_; }
+  std::optional<Duration> get_min_round_trip_time() const { return min_round_trip_time_; }
+  // Returns the moving average by which the heartbeats have exceeded that minimum.
+  Duration get_delay() const { return delay_; }
   // Returns a directory once.
   std::optional<Directory> take_directory() { return std::exchange(directory_, std::nullopt); }
 
@@ -41,7 +44,7 @@ class EndpointLink final : private io::StreamHandler {
   Connection& get_connection() { return *connection_; }
   void set_receiver(Receiver& receiver) { receiver_ = &receiver; }
   // Does nothing while one is unanswered, or within `interval` of the last.
-  void send_heartbeat(MonotonicTime now, Duration interval);
+  void send_heartbeat(MonotonicTime now, Duration interval, const Heartbeat& heartbeat);
 
  private:
   // io::StreamHandler
@@ -61,7 +64,8 @@ class EndpointLink final : private io::StreamHandler {
   MonotonicTime heartbeat_time_ = start_time_;
   bool is_heartbeat_pending_ = true;  // The upgrade counts as the first.
   bool is_upgraded_ = false;
-  Duration round_trip_time_{};  // This is a moving average.
+  std::optional<Duration> min_round_trip_time_;
+  Duration delay_{};
   std::optional<Directory> directory_;
   std::optional<EndpointStatus> status_;
   std::optional<Error> error_;

@@ -24,7 +24,7 @@ constexpr Duration kSuspicionDelay = 30ms;
 constexpr Duration kLinkTimeout = 3s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
-constexpr Duration kSlowRoundTripTime = 25ms;
+constexpr Duration kSlowDelay = 25ms;
 // With the path, this many links are healthy, and one more if all of them are in one site.
 constexpr std::size_t kMinLinkCount = 2;
 
@@ -36,15 +36,16 @@ bool is_configured(const Candidate& candidate) { return candidate.option_index !
 
 // Precondition: is_established(candidate).
 Health get_health(const Candidate& candidate) {
-  const bool is_slow = candidate.link->get_round_trip_time() > kSlowRoundTripTime;
-  return std::max(candidate.link->get_status().health,
-                  is_slow ? Health::kDegraded : Health::kServing);
+  return std::max({candidate.link->get_status().health,
+                   candidate.link->get_delay() > kSlowDelay ? Health::kDegraded : Health::kServing,
+                   candidate.suspicion_end_time ? Health::kUnavailable : Health::kServing});
 }
 
 }  // namespace
 
 std::string_view get_cause_name(EndpointSelector::Cause cause) {
-  constexpr std::array kNames{"start", "failure", "silence", "timeout", "health", "return"};
+  constexpr std::array kNames{"start",   "failure", "silence", "isolation",
+                              "timeout", "health",  "return"};
   static_assert(kNames.size() == std::to_underlying(kCount));
   return kNames.at(std::to_underlying(cause));
 }
@@ -70,22 +71,32 @@ bool EndpointSelector::is_path_suspect(MonotonicTime now) const {
   return path_ != nullptr && path_->link->measure_silence(now) >= kSuspicionDelay;
 }
 
+bool EndpointSelector::is_path_isolated() const {
+  return path_ != nullptr && is_established(*path_) && get_health(*path_) == Health::kIsolated;
+}
+
 // --- Links ---
 
-void EndpointSelector::update_links(MonotonicTime now, bool is_busy) {
+void EndpointSelector::update_links(MonotonicTime now, Load load) {
   has_news_ = false;
   for (const auto& candidate : candidates_) {
+    if (is_path_isolated() && candidate->site == path_->site) {
+      candidate->suspicion_end_time = now + kMinReturnDelay;
+    } else if (candidate->suspicion_end_time <= now) {
+      candidate->suspicion_end_time.reset();
+    }
     if (candidate->link) check_link(*candidate, now);
   }
   if (std::exchange(has_new_directory_, false)) update_candidates();
   select_standby_links(now);
-  const Duration path_interval = is_busy ? kBusyHeartbeatInterval : kIdleHeartbeatInterval;
+  const Duration path_interval = load.is_busy ? kBusyHeartbeatInterval : kIdleHeartbeatInterval;
   const Duration standby_interval =
       is_path_suspect(now) ? kBusyHeartbeatInterval : kStandbyHeartbeatInterval;
   for (const auto& candidate : candidates_) {
     if (!is_established(*candidate)) continue;
-    candidate->link->send_heartbeat(now,
-                                    candidate.get() == path_ ? path_interval : standby_interval);
+    const bool is_path = candidate.get() == path_;
+    candidate->link->send_heartbeat(now, is_path ? path_interval : standby_interval,
+                                    {is_path && load.has_late_request});
   }
 }
 
@@ -117,6 +128,7 @@ void EndpointSelector::close_link(Candidate& candidate, std::string_view cause, 
       was_stable ? 0ms : std::clamp(2 * candidate.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   candidate.retry_time = now + candidate.retry_delay;
   candidate.healthy_since.reset();
+  candidate.min_round_trip_time = candidate.link->get_min_round_trip_time();
   candidate.link.reset();
 }
 
@@ -134,8 +146,8 @@ void EndpointSelector::select_standby_links(MonotonicTime now) {
       continue;
     }
     if (!candidate.link && now >= candidate.retry_time) {
-      candidate.link =
-          std::make_unique<EndpointLink>(host_, candidate.address, candidate.site, has_news_);
+      candidate.link = std::make_unique<EndpointLink>(host_, candidate.address, candidate.site,
+                                                      candidate.min_round_trip_time, has_news_);
     }
     const bool is_opening = candidate.link && !candidate.link->is_established() &&
                             candidate.last_error.empty() && candidate.return_delay == 0s &&
@@ -245,6 +257,7 @@ std::optional<EndpointSelector::Change> EndpointSelector::plan_change(MonotonicT
   if (best == nullptr || best == path_) return std::nullopt;
   if (path_ == nullptr) return Change{best, kStart};
   if (is_silent) return Change{best, kSilence};
+  if (is_path_isolated()) return Change{best, kIsolation};
   return Change{best, get_health(*best) < get_health(*path_) ? kHealth : kReturn};
 }
 

@@ -24,6 +24,7 @@ class EndpointSelector {
     kStart,
     kFailure,
     kSilence,
+    kIsolation,
     kTimeout,
     kHealth,  // The endpoint is slow, drains, stops or is being removed.
     kReturn,
@@ -42,6 +43,9 @@ class EndpointSelector {
     Duration retry_delay{};
     std::optional<MonotonicTime> healthy_since = {};
     Duration return_delay{};
+    std::optional<Duration> min_round_trip_time = {};  // This is from its earlier links.
+    // Until then, it probably shares the isolation of another endpoint of its site.
+    std::optional<MonotonicTime> suspicion_end_time = {};
   };
 
   // The router should make `candidate` its path. A planned change may wait for pending replies.
@@ -52,13 +56,18 @@ class EndpointSelector {
     Cause cause = Cause::kStart;
   };
 
+  struct Load {
+    bool is_busy = false;  // Requests are pending.
+    bool has_late_request = false;
+  };
+
   // `seed` orders the endpoints that are equally near, so that routers spread over them.
   EndpointSelector(Host& host, const std::vector<io::Endpoint>& addresses, std::uint64_t seed);
 
   // Returns whether update_links() should run before the next tick.
   bool has_news() const { return has_news_; }
-  // Opens and closes standby links, and sends heartbeats. `is_busy`: requests are pending.
-  void update_links(MonotonicTime now, bool is_busy);
+  // Opens and closes standby links, and sends heartbeats.
+  void update_links(MonotonicTime now, Load load);
   std::optional<Change> plan_change(MonotonicTime now);
   // Closes the link of the present path.
   void apply_change(const Change& change, MonotonicTime now);
@@ -74,6 +83,7 @@ class EndpointSelector {
   bool is_responsive(const Candidate& candidate, MonotonicTime now) const;
   bool is_healthy(const Candidate& candidate, MonotonicTime now) const;
   bool is_path_suspect(MonotonicTime now) const;
+  bool is_path_isolated() const;
   bool may_replace_path(const Candidate& candidate, MonotonicTime now) const;
   void check_link(Candidate& candidate, MonotonicTime now);
   void close_link(Candidate& candidate, std::string_view cause, MonotonicTime now);

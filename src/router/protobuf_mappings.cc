@@ -8,7 +8,7 @@ namespace keelkv {
 
 KEELKV_MAP_STRUCT(router::Attach, RouterAttach, secret, generation, host, port);
 KEELKV_MAP_STRUCT(router::OpenSession, RouterOpenSession, session_id, client_address, ticket, flags,
-                  replay_count, waiting_duration);
+                  replay_count, waiting_duration, used_timeout);
 KEELKV_MAP_STRUCT(router::EndpointAddress, RouterEndpointAddress, node_name, site, host, port);
 KEELKV_MAP_STRUCT(router::Directory, RouterDirectory, cluster_id, kind, node_name, site,
                   write_timeout, endpoints);

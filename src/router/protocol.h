@@ -75,7 +75,9 @@ struct Attach {
 };
 
 // The endpoint answers with EndpointStatus.
-struct Heartbeat {};
+struct Heartbeat {
+  bool has_late_request = false;  // The endpoint then checks more often whether it is cut off.
+};
 
 struct StampRange {
   Stamp first = 0;
@@ -95,7 +97,9 @@ struct OpenSession {
   std::string ticket;  // It is empty for a session in its initial state.
   std::uint32_t flags = 0;
   std::uint64_t replay_count = 0;  // The input begins with this many requests without stamps.
-  Duration waiting_duration{};     // The first request with a stamp has waited for this long.
+  // The first request with a stamp has waited for this long, and has used that much of its timeout.
+  Duration waiting_duration{};
+  Duration used_timeout{};
 };
 
 // Continues a session's input. Unless `request_count` is 0, `bytes` begins that many non-empty
@@ -162,6 +166,7 @@ enum class Health : std::uint8_t {
   kServing,
   kDegraded,     // The node is drained, slow or being removed, and still serves.
   kUnavailable,  // It is stopping, or cannot serve data.
+  kIsolated,     // It reaches no other site, so its pending requests will get no reply.
 };
 
 struct EndpointStatus {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/injection.h"
 
 namespace keelkv::router {
 namespace {
@@ -11,8 +12,12 @@ using Cause = EndpointSelector::Cause;
 
 // A request that has waited for longer is listed, so that it keeps no later receipt alive.
 constexpr Duration kMaxUnlistedWait = 100ms;
+// A request that has waited for longer than the second is probably blocked.
+constexpr Duration kMinLateDuration = 15ms;
+constexpr Duration kMaxLateDuration = 500ms;
 // Long lists are sent less often.
 constexpr Duration kAcknowledgementDelayPerRange = 20us;
+constexpr Duration kAcknowledgementDelayPerRequest = 100ns;
 // A timeout ends the path, so it also takes the requests that would end the next one at once.
 constexpr Duration kTimeoutBatchDuration = 50ms;
 
@@ -118,14 +123,18 @@ void Router::send_frames() {
 void Router::acknowledge_stamps(MonotonicTime now) {
   AcknowledgeOrigin frame{.end_stamp = last_stamp_ + 1};
   std::vector<StampRange>& ranges = frame.pending_ranges;
+  std::int64_t listed_count = 0;
   for (const ClientSession& session : waiting_sessions_) {
+    if (reach_injection_point("bug_router_acknowledges_pending_request")) break;
     if (now - session.get_waiting_since() > kMaxUnlistedWait) {
+      listed_count += session.get_request_count();
       session.append_pending_ranges(ranges);
     } else if (session.get_oldest_stamp() != 0) {
       frame.end_stamp = std::min(frame.end_stamp, session.get_oldest_stamp());
     }
   }
-  next_acknowledgement_time_ = now + (kAcknowledgementDelayPerRange * std::ssize(ranges));
+  next_acknowledgement_time_ = now + (kAcknowledgementDelayPerRange * std::ssize(ranges)) +
+                               (kAcknowledgementDelayPerRequest * listed_count);
   std::ranges::sort(ranges, {}, &StampRange::first);
   if (ranges.size() > kMaxPendingRangeCount)
     frame.end_stamp = std::min(frame.end_stamp, ranges[kMaxPendingRangeCount].first);
@@ -141,7 +150,13 @@ void Router::acknowledge_stamps(MonotonicTime now) {
 // --- The path ---
 
 void Router::update_path(MonotonicTime now) {
-  selector_.update_links(now, /*is_busy=*/!waiting_sessions_.empty());
+  const auto is_late = [now](const ClientSession& session) {
+    const Duration duration = now - session.get_waiting_since();
+    return duration >= kMinLateDuration && duration < kMaxLateDuration;
+  };
+  selector_.update_links(now,
+                         {.is_busy = !waiting_sessions_.empty(),
+                          .has_late_request = std::ranges::any_of(waiting_sessions_, is_late)});
   if (!advertised_address_) return;
   const std::optional<EndpointSelector::Change> change = selector_.plan_change(now);
   if (!change) {
@@ -181,11 +196,12 @@ void Router::change_path(const EndpointSelector::Change& change, MonotonicTime n
   }
   if (link_ == nullptr) return;
   link_->set_receiver(*this);
-  write_frame<RouterFrame>(link_->get_connection().get_output(),
-                           Attach{.secret = options_.secret,
-                                  .generation = ++generation_,
-                                  .host = advertised_address_->host,
-                                  .port = advertised_address_->port});
+  write_frame<RouterFrame>(
+      link_->get_connection().get_output(),
+      Attach{.secret = options_.secret,
+             .generation = reach_injection_point("bug_router_keeps_generation") ? 1 : ++generation_,
+             .host = advertised_address_->host,
+             .port = advertised_address_->port});
 }
 
 // --- Limits ---

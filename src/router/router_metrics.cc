@@ -42,7 +42,9 @@ io::MetricSet collect_metrics(const Router& router) {
     metrics.add_gauge("keelkv_router_endpoint_active", "1 for the endpoint in use, 0 for a standby",
                       candidate.get() == selector.find_path() ? 1 : 0, labels);
     metrics.add_gauge("keelkv_router_endpoint_round_trip_seconds", "Mean time of a heartbeat",
-                      to_seconds(candidate->link->get_round_trip_time()), labels);
+                      to_seconds(candidate->link->get_min_round_trip_time().value_or(0s) +
+                                 candidate->link->get_delay()),
+                      labels);
   }
   return metrics;
 }

@@ -42,8 +42,6 @@ bool SessionState::fail_request(resp::Arguments arguments, std::string_view erro
     flags |= is_in_block ? kBlockFlags : kIsInBlock;
     block = {"MULTI\r\n", 1};
     if (!is_in_block) status = "OK";
-  } else if (name == "watch") {
-    flags |= kIsWatching;
   } else if (name == "unwatch") {
     flags &= ~kIsWatching;
     status = "OK";

@@ -282,6 +282,7 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
   if (routing_) {
     const RequestSource::Identity identity = routing_->source.get_request_identity();
     request.stamp = identity.stamp;
+    request.arrival_time -= std::exchange(routing_->used_timeout, 0s);
     request.is_router_resend = identity.is_resend;
     if (identity.is_resend) request.flags = kIsResend;
   } else {

@@ -74,6 +74,10 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // Makes `origin` name the requests, in place of the worker. `client_id` identifies the connection
   // within it. Precondition: no request has been submitted. `source` outlives the channel.
   void set_origin(std::shared_ptr<Origin> origin, shard::ClientId client_id, RequestSource& source);
+  // The router has waited this long for the next reply. Its timeout must not come first.
+  void set_used_timeout(Duration duration) {
+    routing_->used_timeout = std::clamp<Duration>(duration, 0s, 1h);
+  }
   bool is_routed() const { return routing_ != nullptr; }
   // The origin has the replies of this connection's requests up to `stamp`.
   void acknowledge_replies(shard::Stamp stamp);
@@ -186,6 +190,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     RequestSource& source;
     shard::Stamp acknowledged_stamp = 0;
     shard::Stamp answered_stamp = 0;  // This is from the last reply in the output.
+    Duration used_timeout{};
     bool awaits_acknowledgement = false;
     UnstoredReplies unstored_replies = {};
   };

@@ -43,6 +43,7 @@ void RoutedSession::open(ClientConnection& connection, std::shared_ptr<Origin> o
   connection_ = &connection;
   connection.routed_session_ = this;
   connection.find_endpoint_channel()->set_origin(std::move(origin), id_, *this);
+  connection.find_endpoint_channel()->set_used_timeout(frame.used_timeout);
   flags_ = frame.flags;
   replay_count_ = frame.replay_count;
   waiting_duration_ = frame.waiting_duration;
@@ -162,7 +163,8 @@ std::optional<Dispatch> RoutedSession::check_request(const ClientRequest& reques
     const bool only_restores =
         spec == nullptr || (connection_->find_command_queue() != nullptr
                                 ? !spec->has_flag(kNotQueued)
-                                : spec->has_flag(kIgnoresReplyMode) || spec->name == "multi");
+                                : spec->has_flag(kIgnoresReplyMode) || spec->name == "multi" ||
+                                      spec->name == "monitor");
     if (only_restores) return std::nullopt;
   } else if (!runs_.empty()) [[likely]] {
     if (spec == nullptr || spec->handler != nullptr) [[likely]] {
@@ -196,8 +198,7 @@ void RoutedSession::finish_request(const Failure* failure, std::size_t reply_beg
   }
   // No shard has looked for the receipt of a write that the connection has answered itself.
   if (spec->has_flag(kExecutesQueue) ? connection_->is_writing_block_
-                                     : failure != nullptr && spec->may_write() &&
-                                           connection_->find_command_queue() == nullptr) {
+                                     : failure != nullptr && spec->may_write()) {
     reply.truncate(reply_begin);
     make_uncertainty().write_reply(reply);
   }
@@ -259,6 +260,7 @@ ChunkEnd RoutedSession::take_answered_requests() {
     end.begins_block |= (flags_ & ~previous_flags & kIsInBlock) != 0;
   }
   executed_requests_.remove_prefix(end.answered_count);
+  if (end.answered_count > 0) connection_->find_endpoint_channel()->set_used_timeout(0s);
   end.flags = flags_;
   return end;
 }

@@ -29,7 +29,7 @@ RouterLink::~RouterLink() {
 void RouterLink::start() {
   host_.get_connection().get_output().append(kUpgradeReply);
   update_directory();
-  send_status(/*answers_heartbeat=*/true);
+  send_status(host_.poll_health(/*has_late_request=*/false), /*answers_heartbeat=*/true);
 }
 
 // --- Input ---
@@ -54,8 +54,8 @@ Status RouterLink::handle_frame(const Attach& frame) {
   return {};
 }
 
-Status RouterLink::handle_frame(const Heartbeat& /*frame*/) {
-  send_status(/*answers_heartbeat=*/true);
+Status RouterLink::handle_frame(const Heartbeat& frame) {
+  send_status(host_.poll_health(frame.has_late_request), /*answers_heartbeat=*/true);
   return {};
 }
 
@@ -159,8 +159,8 @@ void RouterLink::flush() {
 
 // --- Status and timers ---
 
-void RouterLink::send_status(bool answers_heartbeat) {
-  health_ = host_.get_health();
+void RouterLink::send_status(Health health, bool answers_heartbeat) {
+  health_ = health;
   min_stamp_ = std::max<Stamp>(min_stamp_, host_.read_unix_time() * (1ms / 1us));
   write_frame(EndpointStatus{health_, answers_heartbeat, min_stamp_});
 }
@@ -168,7 +168,7 @@ void RouterLink::send_status(bool answers_heartbeat) {
 void RouterLink::raise_min_stamp(Stamp stamp) {
   if (stamp <= min_stamp_) return;
   min_stamp_ = stamp;
-  send_status(/*answers_heartbeat=*/false);
+  send_status(health_, /*answers_heartbeat=*/false);
 }
 
 void RouterLink::update_directory() {
@@ -192,7 +192,8 @@ void RouterLink::tick() {
   const MonotonicTime now = port_.read_clock();
   const SharedState previous = std::exchange(state_, port_.get_context().state);
   if (state_.topology != previous.topology) update_directory();
-  if (host_.get_health() != health_) send_status(/*answers_heartbeat=*/false);
+  if (const Health health = host_.poll_health(/*has_late_request=*/false); health != health_)
+    send_status(health, /*answers_heartbeat=*/false);
   if (const bool has_new_users = state_.users != previous.users;
       has_new_users || now >= next_refresh_time_) {
     next_refresh_time_ = now + kRefreshInterval;

@@ -28,7 +28,7 @@ class RouterLink final : public io::StreamHandler {
 
     virtual router::Connection& get_connection() = 0;
     virtual UnixMilliseconds read_unix_time() const = 0;
-    virtual router::Health get_health() const = 0;
+    virtual router::Health poll_health(bool has_late_request) = 0;
     virtual Duration get_write_timeout() const = 0;
     // Adds a connection with an EndpointChannel to the port. Returns null at max_clients.
     virtual ClientConnection* add_connection(ClientConnection::TransportFactory make_transport) = 0;
@@ -98,7 +98,7 @@ class RouterLink final : public io::StreamHandler {
   template <typename SessionFrame>
   Status handle_frame(const SessionFrame& frame);
 
-  void send_status(bool answers_heartbeat);
+  void send_status(router::Health health, bool answers_heartbeat);
   void update_directory();
   void run_timers(MonotonicTime now);
 

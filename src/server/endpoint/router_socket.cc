@@ -1,6 +1,7 @@
 #include "server/endpoint/router_socket.h"
 
 #include "base/logging.h"
+#include "control/control_plane.h"
 #include "server/client_port.h"
 
 namespace keelkv::server {
@@ -19,7 +20,9 @@ RouterSocket::RouterSocket(ClientPort& port, io::ReleasedStream stream, std::str
 
 RouterSocket::~RouterSocket() { --port_.get_node().client_count; }
 
-router::Health RouterSocket::get_health() const {
+router::Health RouterSocket::poll_health(bool has_late_request) {
+  if (port_.get_node().control_plane->poll_isolation(has_late_request))
+    return router::Health::kIsolated;
   const control::Topology& topology = port_.get_topology();
   if (!topology.is_member || port_.get_worker().find_shutdown() != nullptr ||
       !port_.get_context().users.has_lease(MonotonicClock::now())) {

@@ -19,7 +19,7 @@ class RouterSocket final : private RouterLink::Host {
   // RouterLink::Host
   router::Connection& get_connection() override { return connection_; }
   UnixMilliseconds read_unix_time() const override { return get_unix_milliseconds(); }
-  router::Health get_health() const override;
+  router::Health poll_health(bool has_late_request) override;
   Duration get_write_timeout() const override;
   ClientConnection* add_connection(ClientConnection::TransportFactory make_transport) override;
   std::unique_ptr<InputMemoryWait> start_memory_wait(MemoryBudget& budget,

@@ -102,6 +102,8 @@ void SessionRecorder::begin_request(const ClientRequest& request) {
   } else if (spec.has_flag(kChangesSubscriptions)) {
     subscription_request_ = request.bytes;
   }
+  must_list_subscriptions_ |=
+      spec.name == "monitor" || (spec.name == "reset" && connection_.is_monitor());
   if (spec.name == "reset" || spec.name == "client|tracking") is_tracking_pending_ = false;
 }
 
@@ -165,8 +167,9 @@ void SessionRecorder::write_update(std::string& output) {
   }
   const std::size_t subscription_bytes = connection_.get_subscription_bytes();
   if (std::exchange(must_list_subscriptions_, false) || subscription_bytes != subscription_bytes_ ||
-      replay_bytes_ >
-          (subscription_bytes == 0 ? 0 : (2 * subscription_bytes) + kMaxExcessReplayBytes)) {
+      replay_bytes_ > (subscription_bytes == 0 && !connection_.is_monitor()
+                           ? 0
+                           : (2 * subscription_bytes) + kMaxExcessReplayBytes)) {
     list_subscriptions();
   }
   if (update_.ticket || update_.clears_subscriptions || update_.subscriptions.request_count > 0 ||
@@ -187,6 +190,7 @@ void SessionRecorder::list_subscriptions() {
       ++replay.request_count;
     }
   }
+  if (connection_.is_monitor()) replay.append({"MONITOR\r\n", 1});
   replay_bytes_ = replay.bytes.size();
   subscription_bytes_ = connection_.get_subscription_bytes();
   update_.clears_subscriptions = true;

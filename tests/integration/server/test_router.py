@@ -311,6 +311,19 @@ def test_subscriptions_are_renewed(setup):
     assert read_messages(subscriber, publisher, "SPUBLISH", "shard", "3")[-1][0] == "smessage"
 
 
+def test_monitor_is_renewed(setup):
+    setup.start_proxied_router()
+    monitor, client = setup.connect(), setup.connect()
+    monitor.execute("MONITOR")
+    setup.change_endpoint()
+
+    def is_reported():
+        client.execute("GET", "monitored")
+        return monitor.has_input(0.2) and "monitored" in monitor.read_reply()
+
+    wait_until(is_reported, "the monitor gets a command")
+
+
 def test_message_whose_reply_is_lost_is_not_published_again(setup):
     subscriber = setup.connect_directly()
     subscriber.execute("SUBSCRIBE", "once")

@@ -29,6 +29,19 @@ TEST_F(SelectorTest, SilentSiteIsLeftInOneStep) {
   EXPECT_EQ(get_path().list_frames<Attach>().at(0).generation, 2);
 }
 
+TEST_F(SelectorTest, IsolatedEndpointIsLeftForAnotherSiteWithoutWaitingForReplies) {
+  start_router();
+  add_client().send("INCR a\r\n");
+  exchange_frames();
+  get_path().health = Health::kIsolated;
+  get_path().send(EndpointStatus{Health::kIsolated});
+  exchange_frames();
+  EXPECT_EQ(get_path_name(), "b1");
+  EXPECT_EQ(get_path().join_input(1), "INCR a\r\n");
+  advance_time(1s);
+  EXPECT_EQ(get_path_name(), "b1");
+}
+
 TEST_F(SelectorTest, SilentEndpointIsKeptWhileNoOtherAnswers) {
   start_router();
   for (auto& [name, endpoint] : endpoints_) endpoint.is_silent = true;

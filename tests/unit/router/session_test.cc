@@ -91,9 +91,12 @@ TEST_F(SessionTest, ResendsTheResolvedFormOfABlockedRequest) {
       encode(StateUpdate{.resolved_request = "XREAD BLOCK 0 STREAMS s 5-1\r\n"});
   answer(1, update, {.update_bytes = update.size()});
   advance_time(500ms);
+  get_path().send(RequestExempt{1, kFirstStamp});
+  advance_time(100ms);
   crash_path();
+  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).used_timeout, 100ms);
   EXPECT_EQ(get_path().join_input(1), "XREAD BLOCK 0 STREAMS s 5-1\r\nPING\r\n");
-  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).waiting_duration, 500ms);
+  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).waiting_duration, 600ms);
 }
 
 TEST_F(SessionTest, AcknowledgesNoUnansweredStampAndPassesABlockedOne) {
@@ -149,15 +152,14 @@ TEST_F(SessionTest, ExemptRequestTimesOutOnlyWithoutAnEndpoint) {
 
 TEST_F(SessionTest, BlockThatHasLostACommandCannotExecute) {
   crash_all_endpoints();
-  Peer& client = add_client_with_input("WATCH a\r\nMULTI\r\nINCR a\r\n");
+  Peer& client = add_client_with_input("GET a\r\nMULTI\r\nINCR a\r\n");
   advance_time(1900ms);
   EXPECT_THAT(client.output, MatchesRegex("-UNAVAILABLE [^\r]*nothing was executed\r\n"
                                           "[+]OK\r\n-UNAVAILABLE [^\r]*\r\n"));
   client.send("INCR b\r\nEXEC\r\n");
   endpoints_.at("b1").is_down = false;
   advance_time(300ms);
-  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).flags,
-            kIsInBlock | kIsBlockRejected | kIsWatching);
+  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).flags, kIsInBlock | kIsBlockRejected);
   EXPECT_EQ(get_path().join_input(1), "MULTI\r\nINCR b\r\nEXEC\r\n");
 }
 
