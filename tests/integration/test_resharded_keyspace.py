@@ -91,7 +91,7 @@ def test_commands_cover_the_cluster_while_nodes_fail(start_cluster):
 def test_no_link_to_a_removed_node_remains(start_cluster):
     up_arguments = ["--data-nodes", 2, "--routers", "standalone"]
     cluster = start_cluster(shard_count=2, settings=SETTINGS, up_arguments=up_arguments)
-    old_address = cluster.get_node("data-a1")["address"]
+    old_address = cluster.get_node("data-a1")["peer_address"]
     with ExitStack() as cleanup:
         client = cleanup.enter_context(cluster.connect_to_router("a"))
         keys = add_keys(client, 50)

@@ -1,5 +1,6 @@
 #include "server/endpoint/session_recorder.h"
 
+#include "server/endpoint/client_ids.h"
 #include "server/endpoint/endpoint_channel.h"
 #include "server/endpoint/router_link.h"
 
@@ -50,12 +51,13 @@ void SessionRecorder::restore_tracking(const ClientConnection* receiver) {
   if (!std::exchange(is_tracking_pending_, false)) return;
   const TicketTracking& tracking = *ticket_.tracking;
   connection_.set_tracker(std::make_unique<ClientTracker>(
-      connection_, TrackingOptions{.redirect_id = receiver == nullptr ? 0 : receiver->get_id(),
-                                   .is_broadcast = tracking.is_broadcast,
-                                   .is_opt_in = tracking.is_opt_in,
-                                   .is_opt_out = tracking.is_opt_out,
-                                   .ignores_own_writes = tracking.ignores_own_writes,
-                                   .prefixes = tracking.prefixes}));
+      connection_,
+      TrackingOptions{.redirect_id = receiver == nullptr ? 0 : get_client_id(*receiver),
+                      .is_broadcast = tracking.is_broadcast,
+                      .is_opt_in = tracking.is_opt_in,
+                      .is_opt_out = tracking.is_opt_out,
+                      .ignores_own_writes = tracking.ignores_own_writes,
+                      .prefixes = tracking.prefixes}));
   if (is_caching_inversion_pending_) connection_.find_tracker()->invert_next_default();
   connection_.find_tracker()->send_invalidation(std::nullopt);
 }
@@ -146,8 +148,9 @@ Ticket SessionRecorder::make_ticket() const {
                      .is_opt_out = options.is_opt_out,
                      .ignores_own_writes = options.ignores_own_writes,
                      .prefixes = options.prefixes};
+  const PortExecutor& port = connection_.get_port_executor();
   const ClientConnection* const receiver =
-      connection_.get_port_executor().find_connection(options.redirect_id);
+      port.find_connection(get_session_id(port, options.redirect_id));
   const RoutedSession* const session = receiver ? receiver->find_routed_session() : nullptr;
   if (options.redirect_id == 0) {
     ticket.tracking->receiver_id = 0;
