@@ -19,7 +19,8 @@ They were compared by reasoning.
 | **A feed from every copy, which sends while it is the primary** | Chosen. It uses the existing links and their proxy. A new primary already has its feeds, so a failover needs no search and loses no event of the new term. |
 
 A worker opens the feeds of a topic for its first interested client, and closes them 2 s after the last. The command that needs them waits until every
-reachable copy has accepted, so a write that follows its reply is reported. `SPUBLISH` needs no data on its feed: while one exists, the copy sends its shard's
+primary has accepted, so a write that follows its reply is reported. It first waited for the replicas too, so that one silent node would have held a new subscriber
+for up to 1.5 s. Only `SSUBSCRIBE` still does, because any copy can publish. `SPUBLISH` needs no data on its feed: while one exists, the copy sends its shard's
 messages to all nodes, on the one path that keeps their order.
 
 ## No missed invalidation
@@ -41,6 +42,16 @@ collected under a mutex, and become one for all keys at 1 MiB.
 ## Cost
 
 Without feeds, a port tests the same flags as before. With them, each tracking worker gets every changed key's name, and looks it up once.
+
+These are the cores of three data nodes with four workers each, at 200,000 game operations/s on 64 shards. The machine was busy, so the two runs differ as much as the rows.
+
+| Workers with a tracking client | Cores |
+|---|---|
+| None | 1.89, 1.90 |
+| 1 | 2.11, 2.27 |
+| 12 | 2.37, 2.11 |
+
+The first client costs about as much as all, which points to the primaries' key observers and their polling of the commit, not to the feeds.
 
 ## Tests
 

@@ -32,6 +32,24 @@ connections instead. That costs one posted task for each connection, and the TLS
 `/ready` is unchanged, because an upgrade waits for it on a drained node, and because it fails on every node while one shard has no primary. A load
 balancer needs the opposite in both cases, and gets `/ready/endpoints`.
 
+## Stopping
+
+A worker without sessions finishes its shutdown at once. A connection that the listener passed to it later would have been cut off at the exit, with a write of unknown
+outcome. So a stopping worker 0 keeps new connections, and stops listening unless it redirects.
+
+A cluster endpoint starts to redirect a connection only where new input begins outside a transaction. ioredis resends a pipeline only if all of it failed alike, and no client repeats a `WATCH`.
+
+## Tools
+
+Imports and restores fence each shard's writes, and load functions shard by shard with a token. Through a cluster of one primary, such a load would reach one shard.
+So they ask an endpoint for the direct addresses instead, and need to reach those.
+
+## The count of `PUBLISH`
+
+It covers the endpoints of one node, as a Redis Cluster node counts only its own subscribers. A count of the cluster needs a round trip to every node for each message,
+or a copy of all subscriptions on every node, and a `SUBSCRIBE` that waits for all of them.
+
 ## Tests
 
-`Configuration.DefaultEndpointPortsAvoidEveryPortOfTheFile`, and `tests/integration/server/test_endpoint_ports.py`.
+`Configuration.DefaultEndpointPortsAvoidEveryPortOfTheFile`, and `tests/integration/server/test_endpoint_ports.py` and `test_endpoint_retirement.py`.
+With `--endpoint-clients`, the 101 tests of ten files in `tests/fault` checked 9.7 million operations across 279 faults, and found no violation.

@@ -103,6 +103,7 @@ bool FeedReceiver::is_complete(const control::Topology& topology) const {
   const auto is_shard_complete = [this](const control::ShardRoute& route) {
     const auto shard = shards_.find(route.id);
     if (shard == shards_.end() || shard->second.source == nullptr) return route.slots.empty();
+    if (topic_ != FeedTopic::kShardMessages) return true;
     const auto& feeds = shard->second.feeds_by_node;
     return std::ranges::all_of(route.copies, [&feeds](const control::CopyAddress& copy) {
       const auto feed = feeds.find(copy.node_name);

@@ -32,7 +32,8 @@ class FeedReceiver {
 
   // Opens the missing feeds, and detects silence. Call it periodically.
   void update_feeds(const control::Topology& topology);
-  // Returns whether each shard's primary and each reachable copy has accepted its feed.
+  // Returns whether each shard's primary has accepted its feed. Any copy can publish shard
+  // messages, so for those, each reachable one must have.
   bool is_complete(const control::Topology& topology) const;
   // Counts the feeds that have been opened.
   std::uint64_t get_open_count() const { return open_count_; }

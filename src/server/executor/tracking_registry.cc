@@ -50,6 +50,7 @@ void TrackingRegistry::remove_tracker(std::uint64_t tracker_id) {
 }
 
 void TrackingRegistry::end_observation() {
+  clear_writer();
   items_.clear();
   item_bytes_ = 0;
   table_memory_.resize(0);

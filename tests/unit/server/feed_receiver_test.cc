@@ -65,10 +65,9 @@ class FeedReceiverTest : public testing::Test {
                           .handle_gap = [this] { ++gap_count_; }}};
 };
 
-TEST_F(FeedReceiverTest, IsCompleteOnceThePrimaryAndEveryReachableCopyHaveAnswered) {
-  copies_["a"].send_heartbeat(1);
+TEST_F(FeedReceiverTest, IsCompleteOnceThePrimaryHasAnswered) {
   EXPECT_FALSE(receiver_.is_complete(topology_));
-  topology_.shards[0].copies[1].is_reachable = false;
+  copies_["a"].send_heartbeat(1);
   EXPECT_TRUE(receiver_.is_complete(topology_));
   copies_["a"].send_heartbeat(0);
   EXPECT_FALSE(receiver_.is_complete(topology_));
