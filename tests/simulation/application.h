@@ -32,6 +32,8 @@ class Application {
 
   // If this returns true, the fault injector leaves all clocks to the application.
   virtual bool controls_clocks() const { return false; }
+  // If this returns false, the cluster starts with the newest cluster version.
+  virtual bool supports_previous_version() const { return true; }
 
   // A forced recovery may lose acknowledged writes from now on.
   virtual void allow_data_loss() = 0;

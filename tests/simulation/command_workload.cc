@@ -286,11 +286,19 @@ CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, sha
                          SimulatedLinks* links)
     : workload_(workload), node_(node), links_(links), port_(*this, shard, node.get_site()) {
   port_.settings.commands = workload.settings;
+  if (!workload.has_port_clients) return;
   if (workload.slot_workload) {
+    const auto connect = [this](ClientSocket::ReplyHandler handle_reply) {
+      return std::make_unique<PortSocket>(port_, ++connection_count_, std::move(handle_reply));
+    };
     for (const GroupKeys& keys : {GroupKeys(0), GroupKeys(1)}) {
       for (const bool is_replica_reader : {false, false, false, false, true}) {
-        slot_connections_.emplace_back(*workload.slot_workload, node, port_, connection_count_,
-                                       keys.tag, is_replica_reader);
+        const auto is_served = [&shard, is_replica_reader, slot = get_key_slot(keys.tag)] {
+          return shard.get_slot_ownership().is_owned(slot) &&
+                 (is_replica_reader || shard.get_role() == shard::Role::kPrimary);
+        };
+        slot_connections_.emplace_back(*workload.slot_workload, node.get_worker(), connect,
+                                       keys.tag, is_replica_reader, is_served);
       }
     }
     return;

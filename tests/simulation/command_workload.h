@@ -27,6 +27,7 @@ struct CommandWorkload {
   // Any client may send one of these writes again, at any time and to any copy.
   std::deque<Invocation> token_writes;
   bool is_running = true;
+  bool has_port_clients = true;  // Otherwise the ports only serve endpoints.
   // If this exists, its clients replace those of `checker`.
   std::optional<slot_check::SlotWorkload> slot_workload;
 

@@ -25,34 +25,6 @@ RunResult run_slot_workload_through_gateways(std::uint64_t seed) {
   });
 }
 
-// Injects one failure into the site of `node`, and repairs it.
-void run_single_failure(Cluster& cluster, SimulatedDataNode& node) {
-  Scheduler& scheduler = cluster.get_scheduler();
-  const Duration duration = scheduler.draw_log_uniform_duration(20ms, 1500ms);
-  // The last replies of a failing node are often lost although their records commit.
-  const std::string& gateway_name = cluster.get_data_node(0).get_name();
-  cluster.get_network().cut_path(node.get_name(), gateway_name);
-  scheduler.run_until(scheduler.draw_duration({}, 40ms));
-  scheduler.schedule(200ms,
-                     [&] { cluster.get_network().restore_path(node.get_name(), gateway_name); });
-  switch (scheduler.draw_index(4)) {
-    case 0:
-      node.kill();
-      scheduler.run_until(duration);
-      return node.start(cluster.get_application());
-    case 1:
-      node.pause_for(duration);
-      scheduler.run_until(duration);
-      return;
-    case 2:
-      cluster.set_site_isolated(node.get_site(), true);
-      scheduler.run_until(duration);
-      return cluster.set_site_isolated(node.get_site(), false);
-    default:
-      node.get_worker().run([&node] { node.get_application().start_handover(0, {}); });
-  }
-}
-
 // The clients of site a must get no error while the primary fails again and again elsewhere.
 RunResult run_failures_of_other_sites(std::uint64_t seed) {
   ClusterOptions options;
@@ -184,16 +156,7 @@ TEST(ForwardingFaults, LostRepliesAreRecoveredInOrder) {
   expect_seeds_pass({.first = 0, .count = 10}, run_handovers_with_lost_replies);
 }
 
-struct Bug {
-  const char* name = nullptr;
-  RunResult (*run)(std::uint64_t seed) = nullptr;
-
-  friend std::ostream& operator<<(std::ostream& stream, const Bug& bug) {
-    return stream << bug.name;
-  }
-};
-
-constexpr Bug kBugs[] = {
+constexpr DeliberateBug kBugs[] = {
     {"bug_resend_before_fence", run_gateway_workload},
     {"bug_keep_replaced_stream", run_gateway_workload},
     {"bug_forget_lost_watch", run_gateway_workload},
@@ -213,7 +176,7 @@ constexpr Bug kBugs[] = {
     {"bug_ignore_log_gap", run_gateway_behind_trimmed_log},
 };
 
-class ForwardingBugs : public testing::TestWithParam<Bug> {};
+class ForwardingBugs : public testing::TestWithParam<DeliberateBug> {};
 
 TEST_P(ForwardingBugs, IsFound) { expect_bug_is_found(GetParam().name, 1000, GetParam().run); }
 

@@ -126,8 +126,10 @@ bool InjectionScope::handle_point(std::string_view name) {
 }
 
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
-                          DoubleFault double_fault) {
-  Cluster cluster(seed, draw_cluster_options(seed));
+                          DoubleFault double_fault, std::size_t data_node_count) {
+  ClusterOptions options = draw_cluster_options(seed);
+  if (data_node_count != 0) options.data_node_count = data_node_count;
+  Cluster cluster(seed, options);
   Scheduler& scheduler = cluster.get_scheduler();
   cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
   for (const auto& node : cluster.get_log_nodes()) {
@@ -135,7 +137,7 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
     node->varies_segment_size = true;
   }
   const std::unique_ptr<Application> application = make_application(cluster);
-  draw_cluster_version(cluster, seed);
+  if (application->supports_previous_version()) draw_cluster_version(cluster, seed);
   cluster.start(*application);
   // Losing a disk before any election would also use up the redundancy for the log's creation.
   scheduler.run_until(1s, [&] { return cluster.are_all_members_voting(); }, 1ms);
@@ -156,6 +158,33 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
   revert.check_commits_are_kept();
   cluster.stop();
   return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+void run_single_failure(Cluster& cluster, SimulatedDataNode& node) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  const Duration duration = scheduler.draw_log_uniform_duration(20ms, 1500ms);
+  // The last replies of a failing node are often lost although their records commit.
+  const std::string& gateway_name = cluster.get_data_node(0).get_name();
+  cluster.get_network().cut_path(node.get_name(), gateway_name);
+  scheduler.run_until(scheduler.draw_duration({}, 40ms));
+  scheduler.schedule(200ms,
+                     [&] { cluster.get_network().restore_path(node.get_name(), gateway_name); });
+  switch (scheduler.draw_index(4)) {
+    case 0:
+      node.kill();
+      scheduler.run_until(duration);
+      return node.start(cluster.get_application());
+    case 1:
+      node.pause_for(duration);
+      scheduler.run_until(duration);
+      return;
+    case 2:
+      cluster.set_site_isolated(node.get_site(), true);
+      scheduler.run_until(duration);
+      return cluster.set_site_isolated(node.get_site(), false);
+    default:
+      node.get_worker().run([&node] { node.get_application().start_handover(0, {}); });
+  }
 }
 
 void check_recovery(Cluster& cluster) {

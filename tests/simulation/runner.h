@@ -47,8 +47,12 @@ enum class DoubleFault {
 
 // Draws a cluster from `seed` and runs the application under random faults. Then it ends the faults
 // and requires that the application is available again, all members vote and all copies converge.
+// The number of data nodes is drawn too if `data_node_count` is 0.
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
-                          DoubleFault double_fault = DoubleFault::kNone);
+                          DoubleFault double_fault = DoubleFault::kNone, std::size_t data_node_count = 0);
+
+// Injects one failure into the site of `node`, and repairs it. Data node 0 loses its last messages.
+void run_single_failure(Cluster& cluster, SimulatedDataNode& node);
 
 // Requires what run_with_faults requires after its faults.
 void check_recovery(Cluster& cluster);
@@ -68,6 +72,16 @@ SeedRange get_seed_range(SeedRange default_range);
 // of each injection point as "point NAME COUNT".
 void expect_seeds_pass(SeedRange default_range,
                        const std::function<RunResult(std::uint64_t seed)>& run);
+
+// Names a bug, and the runs that can expose it.
+struct DeliberateBug {
+  const char* name = nullptr;
+  RunResult (*run)(std::uint64_t seed) = nullptr;
+
+  friend std::ostream& operator<<(std::ostream& stream, const DeliberateBug& bug) {
+    return stream << bug.name;
+  }
+};
 
 // Fails the current test unless one of the first `max_seed_count` seeds exposes `bug`.
 // KEELKV_SEEDS selects other seeds, to estimate how often the bug is found.

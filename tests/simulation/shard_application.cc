@@ -224,7 +224,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
             .session = cluster_.make_session_options(node_, shard_id),
             .initial_slots = {get_initial_slots(cluster_, shard_id)},
             .reply_timeout = 600ms,
-            .fragment_bytes = 128};
+            .fragment_bytes = 128,
+ .origin_timeout = application_.endpoint_options_.origin_timeout};
   }
 
   void tick() {
@@ -274,6 +275,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
       shard_.start_slot_move(move);
       if (ownership.get_state().finished.attempt.move_id == move.move_id) {
         application_.move_source_.reset();
+        if (application_.topology_)
+          application_.topology_->set_slot_owner(move.slots[0].first, move.target_shard);
       }
     } else if (!application_.move_source_ && application_.is_workload_running_) {
       const Slot slot = get_key_slot(get_key_name(scheduler_.draw_index(kKeyCount)));
@@ -282,6 +285,10 @@ class ShardApplication::Copy final : private shard::ShardHost {
       if (application_.slot_owners_[slot] != shard_.get_id() || target == shard_.get_id()) return;
       move = {move.move_id + 1, target, {{slot, slot}}};
       application_.move_source_ = std::exchange(application_.slot_owners_[slot], target);
+      if (application_.topology_ &&
+          scheduler_.draw_chance(application_.endpoint_options_.early_map_probability)) {
+        application_.topology_->set_slot_owner(slot, target);
+      }
     }
   }
 
@@ -378,6 +385,10 @@ class ShardApplication::Node final : public NodeApplication {
     for (ShardId id = 0; id < application.cluster_.get_options().shard_count; ++id) {
       copies.emplace_back(application, node, id, links.get(), requester.get());
     }
+    if (application.endpoint_workload_) {
+      endpoint.emplace(*application.endpoint_workload_, *application.topology_, node, *links,
+                       application.endpoint_options_.request_timeout);
+    }
   }
 
   log::LogSession& get_session(ShardId shard_id) override {
@@ -393,6 +404,7 @@ class ShardApplication::Node final : public NodeApplication {
   std::unique_ptr<SimulatedLinks> links;
   std::unique_ptr<SimulatedRequester> requester;
   std::deque<Copy> copies;
+  std::optional<SimulatedEndpoint> endpoint;
 
  private:
   void open_links(ShardApplication& application, SimulatedDataNode& node) {
@@ -436,6 +448,15 @@ void ShardApplication::enable_slot_workload() {
   defragments_ = scheduler.draw_chance(0.5);
 }
 
+EndpointWorkload& ShardApplication::enable_endpoints(const EndpointOptions& options) {
+  endpoint_options_ = options;
+  topology_.emplace(cluster_, slot_owners_);
+  command_workload_->has_port_clients = false;
+  EndpointWorkload& workload = endpoint_workload_.emplace(cluster_.get_scheduler());
+  if (has_slot_workload()) workload.slot_workload = &*command_workload_->slot_workload;
+  return workload;
+}
+
 std::unique_ptr<NodeApplication> ShardApplication::start_node(SimulatedDataNode& node) {
   return std::make_unique<Node>(*this, node);
 }
@@ -473,13 +494,39 @@ void ShardApplication::deliver_move_message(ShardId shard_id, const std::string&
 
 // A forced recovery can discard the record of a move, and so leave a slot without an owner.
 bool ShardApplication::is_available() {
+  if (endpoint_workload_) {
+    return std::ranges::all_of(list_endpoint_clients(), [this](const ClientGroup* clients) {
+      return clients->has_written_since(faults_end_time_);
+    });
+  }
   return (is_data_loss_allowed_ && moves_slots_) ||
          (checker_.was_every_key_written_after(faults_end_time_) &&
           (!command_workload_ || has_slot_workload() ||
            command_workload_->checker.was_every_group_written_after(faults_end_time_)));
 }
 
+std::vector<const ClientGroup*> ShardApplication::list_endpoint_clients() {
+  std::vector<const ClientGroup*> groups;
+  for (const auto& node : cluster_.get_data_nodes()) {
+    if (!node->is_running()) continue;
+    for (const ClientGroup& clients : static_cast<Node&>(node->get_application()).endpoint->get_clients())
+      groups.push_back(&clients);
+  }
+  return groups;
+}
+
+bool ShardApplication::have_endpoints_converged() {
+  EndpointChecker& checker = endpoint_workload_->checker;
+  if (!std::ranges::all_of(list_endpoint_clients(), &ClientGroup::is_idle) ||
+      checker.find_undrained_tag()) {
+    return false;
+  }
+  checker.check_lost_elements();
+  return true;
+}
+
 bool ShardApplication::has_converged() {
+  if (endpoint_workload_ && !have_endpoints_converged()) return false;
   if (is_data_loss_allowed_ && moves_slots_) return true;
   if (move_source_ || (ledgers_ && !ledgers_->are_all_empty())) return false;
   std::size_t owned_slot_count = 0;
@@ -502,13 +549,15 @@ bool ShardApplication::has_converged() {
       }
       if (has_layer_that_is_never_merged(shard.get_database()))
         report(*node, "a value has changes that nothing merges");
+      if (shard.get_outcomes().encode_state() != primary.get_outcomes().encode_state())
+        report(*node, "a copy's outcomes differ from the primary's");
       if (!uses_gateways()) continue;
       const server::Gateway& gateway = copy.get_port().get_gateway();
       if (gateway.has_clients() && !gateway.is_active()) return false;
       gateway_client_count += gateway.get_client_count();
     }
     // A session that has outlived its client could consume elements.
-    if (uses_gateways() &&
+    if (uses_gateways() && !endpoint_workload_ &&
         get_copy(*leader, shard_id).get_port().count_forwarded_clients() > gateway_client_count) {
       return false;
     }

@@ -9,9 +9,17 @@
 #include "simulation/cluster.h"
 #include "simulation/command_workload.h"
 #include "simulation/key_workload.h"
+#include "simulation/simulated_endpoint.h"
 #include "simulation/simulated_reservations.h"
 
 namespace keelkv::simulation {
+
+struct EndpointOptions {
+  Duration request_timeout = SimulatedEndpoint::kRequestTimeout;
+  Duration origin_timeout = shard::ShardOptions().origin_timeout;
+  // The endpoints learn of this share of the moves at their start, and not at their end.
+  double early_map_probability = 0;
+};
 
 class ShardApplication final : public Application {
  public:
@@ -33,12 +41,17 @@ class ShardApplication final : public Application {
     command_workload_->uses_gateways = true;
     return *command_workload_;
   }
+  // Adds both endpoints to each node, whose clients replace those of the ports. It needs gateways.
+  EndpointWorkload& enable_endpoints(const EndpointOptions& options);
+  // Otherwise this is drawn. Precondition: there are several shards.
+  void enable_slot_moves() { moves_slots_ = true; }
   // Makes every slow write reserve memory and log space, of which the nodes sometimes have little.
   void enable_reservations() {
     ledgers_.emplace(cluster_);
     command_workload_->slot_workload->allow_refused_reservations();
   }
   bool controls_clocks() const override { return clock_faults_ || has_slot_workload(); }
+  bool supports_previous_version() const override { return !endpoint_workload_; }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
   void allow_data_loss() override { is_data_loss_allowed_ = true; }
@@ -53,6 +66,7 @@ class ShardApplication final : public Application {
   void stop_workload() override {
     is_workload_running_ = false;
     if (command_workload_) command_workload_->is_running = false;
+    if (endpoint_workload_) endpoint_workload_->is_running = false;
     if (has_slot_workload()) command_workload_->slot_workload->start_audit();
   }
   bool has_converged() override;
@@ -65,6 +79,8 @@ class ShardApplication final : public Application {
   static Copy& get_copy(SimulatedDataNode& node, ShardId shard_id);
   bool has_slot_workload() const { return command_workload_ && command_workload_->slot_workload; }
   bool check_slot_histories();
+  std::vector<const ClientGroup*> list_endpoint_clients();
+  bool have_endpoints_converged();
   bool uses_gateways() const { return command_workload_ && command_workload_->uses_gateways; }
   void report(const SimulatedDataNode& node, const std::string& violation);
   void handle_hidden_fields(SimulatedDataNode& primary);
@@ -74,11 +90,14 @@ class ShardApplication final : public Application {
   const double fork_probability_;
   ReplyChecker checker_;
   std::optional<CommandWorkload> command_workload_;
+  std::optional<EndpointWorkload> endpoint_workload_;
+  EndpointOptions endpoint_options_;
+  std::optional<SimulatedTopology> topology_;
   std::optional<ClockFaults> clock_faults_;
   std::optional<SimulatedLedgers> ledgers_;
   const Duration mean_request_interval_;
   const bool takes_snapshots_;
-  const bool moves_slots_;
+  bool moves_slots_;
   bool defragments_ = true;
   int remaining_expiry_crash_count_ = 0;
   bool is_data_loss_allowed_ = false;

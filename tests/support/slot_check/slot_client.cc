@@ -42,6 +42,7 @@ bool is_blocking_pop(const Request& request) {
 Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservations) {
   constexpr std::array kRefusals{"MOVED ",
                                  "CLUSTERDOWN ",
+"UNAVAILABLE ",
                                  "LOADING ",
                                  "EXECABORT ",
                                  "disks of the log nodes are full",
