@@ -229,12 +229,12 @@ void EndpointClient::check_register(const Request& request, std::size_t number) 
 // --- ClientGroup ---
 
 ClientGroup::ClientGroup(EndpointWorkload& workload, Thread& thread, const std::string& name,
-                         EndpointKind kind, const Connector& connect) {
-  for (std::size_t index = 0; index < 2; ++index) {
+                         EndpointKind kind, const Connector& connect, std::size_t client_count) {
+  for (std::size_t index = 0; index < client_count; ++index) {
     if (workload.slot_workload == nullptr) {
       clients_.emplace_back(workload, thread, name, kind, connect);
     } else {
-      slot_connections_.emplace_back(*workload.slot_workload, thread, connect, make_key(index, ""),
+      slot_connections_.emplace_back(*workload.slot_workload, thread, connect, make_key(index % 2, ""),
                                      /*is_replica_reader=*/false, [] { return true; });
     }
   }

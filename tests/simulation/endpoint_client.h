@@ -103,7 +103,7 @@ class EndpointClient {
 class ClientGroup {
  public:
   ClientGroup(EndpointWorkload& workload, Thread& thread, const std::string& name,
-              EndpointKind kind, const Connector& connect);
+              EndpointKind kind, const Connector& connect, std::size_t client_count);
 
   bool is_idle() const;
   bool has_written_since(Duration time) const;

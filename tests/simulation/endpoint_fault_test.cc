@@ -8,33 +8,34 @@
 namespace keelkv::simulation {
 namespace {
 
-std::unique_ptr<ShardApplication> make_application(Cluster& cluster, bool has_slot_workload) {
-  Scheduler& scheduler = cluster.get_scheduler();
-  auto application = std::make_unique<ShardApplication>(cluster);
-  has_slot_workload ? application->enable_slot_workload() : application->enable_command_workload();
-  application->enable_gateways().has_link_faults = scheduler.draw_chance(0.6);
-  application->enable_endpoints(
-      {.request_timeout = scheduler.draw_chance(0.3) ? 150ms : SimulatedEndpoint::kRequestTimeout,
-       .origin_timeout = scheduler.draw_log_uniform_duration(50ms, 20s),
-       .early_map_probability = 0.2});
-  return application;
-}
+enum class Access : std::uint8_t { kDirect, kRouted };
+enum class Workload : std::uint8_t { kCounters, kSlot };
 
-RunResult run_endpoints(std::uint64_t seed, bool has_slot_workload) {
+template <Access kAccess, Workload kWorkload>
+RunResult run_random_faults(std::uint64_t seed) {
+  const auto make_application = [](Cluster& cluster) {
+    Scheduler& scheduler = cluster.get_scheduler();
+    auto application = std::make_unique<ShardApplication>(cluster);
+    kWorkload == Workload::kSlot ? application->enable_slot_workload()
+                                 : application->enable_command_workload();
+    application->enable_gateways().has_link_faults = scheduler.draw_chance(0.6);
+    application->enable_endpoints(
+        {.request_timeout = scheduler.draw_chance(0.3) ? 150ms : SimulatedEndpoint::kRequestTimeout,
+         .origin_timeout = scheduler.draw_log_uniform_duration(50ms, 20s),
+         .early_map_probability = 0.2,
+         .has_routers = kAccess == Access::kRouted});
+    return application;
+  };
   threshold_seed = seed % 2 == 0 ? 0 : seed;
-  RunResult result = run_with_faults(
-      seed, [=](Cluster& cluster) { return make_application(cluster, has_slot_workload); },
-      DoubleFault::kNone, /*data_node_count=*/seed % 5 == 4 ? 9 : 0);
+  RunResult result = run_with_faults(seed, make_application, DoubleFault::kNone,
+                                     /*data_node_count=*/seed % 5 == 4 ? 9 : 0);
   threshold_seed = 0;
   return result;
 }
 
-RunResult run_counters(std::uint64_t seed) { return run_endpoints(seed, false); }
-RunResult run_slot_workload(std::uint64_t seed) { return run_endpoints(seed, true); }
-
 ClusterOptions make_cluster_options(std::uint64_t seed) {
   ClusterOptions options{.shard_count = 2 + static_cast<std::uint32_t>(seed % 2),
-                         .data_node_count = seed % 3 == 2 ? 9U : 3U};
+                         .data_node_count = seed % 5 == 2 ? 9U : 3U};
   options.client.lease_duration = 100ms;
   return options;
 }
@@ -74,34 +75,85 @@ RunResult run_failures_of_other_nodes(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
-// The shards stay available, so that most requests succeed, while streams end all the time. Their
-// requests and replies arrive late, requests time out, and origins expire.
-RunResult run_interrupted_streams(std::uint64_t seed) {
-  threshold_seed = seed % 4 < 2 ? 0 : seed;
+// The clients of the routers must get no error, although the node of their endpoint fails too.
+RunResult run_failures_behind_routers(std::uint64_t seed) {
   Cluster cluster(seed, make_cluster_options(seed));
   Scheduler& scheduler = cluster.get_scheduler();
-  Network& network = cluster.get_network();
   ShardApplication application(cluster);
   application.enable_command_workload();
   application.enable_slot_moves();
-  application.enable_gateways().has_link_faults = true;
-  application.enable_endpoints(
-      {.request_timeout = scheduler.draw_log_uniform_duration(40ms, 1s),
-       .origin_timeout = scheduler.draw_log_uniform_duration(1ms, 2s),
-       .early_map_probability = 0.5});
+  application.enable_gateways().settings = {};
+  EndpointWorkload& workload =
+      application.enable_endpoints({.request_timeout = 1750ms, .has_routers = true});
   cluster.start(application);
-  scheduler.run_until(1s);
+  scheduler.run_until(1500ms);
+  for (const SimulatedRouter& router : application.get_routers())
+    workload.unaffected_names.insert(router.get_name());
+  for (int round = 0; round < 4; ++round) {
+    const SimulatedRouter& router = application.get_routers()[scheduler.draw_index(2)];
+    SimulatedDataNode* const node = router.find_path_node();
+    if (node == nullptr) break;
+    if (scheduler.draw_chance(0.5)) hand_over_shard(cluster, node->get_name());
+    scheduler.run_until(200ms);
+    cluster.get_network().cut_path(node->get_name(), router.get_name());
+    scheduler.run_until(scheduler.draw_duration({}, 100ms));
+    const Duration duration = scheduler.draw_log_uniform_duration(20ms, 1s);
+    scheduler.draw_chance(0.5) ? node->kill() : node->pause_for(duration);
+    scheduler.run_until(duration);
+    node->start(application);
+    cluster.get_network().restore_path(node->get_name(), router.get_name());
+    scheduler.run_until(600ms);
+  }
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+void cut_path_for(Cluster& cluster, const std::string& source, const std::string& destination) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  cluster.get_network().cut_path(source, destination);
+  scheduler.schedule(scheduler.draw_log_uniform_duration(20ms, 800ms),
+                     [&] { cluster.get_network().restore_path(source, destination); });
+}
+
+void interrupt_router(Cluster& cluster, SimulatedRouter& router) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  const SimulatedDataNode* const node = router.find_path_node();
+  if (scheduler.draw_chance(0.05)) router.get_thread().pause_for(scheduler.draw_duration({}, 1s));
+  if (node == nullptr || scheduler.draw_chance(0.5)) return;
+  scheduler.draw_chance(0.5) ? cut_path_for(cluster, router.get_name(), node->get_name())
+                             : cut_path_for(cluster, node->get_name(), router.get_name());
+}
+
+// The shards stay available, so that most requests succeed, while streams end all the time. Their
+// requests and replies arrive late, requests time out, and origins expire.
+template <Access kAccess>
+RunResult run_interrupted_streams(std::uint64_t seed) {
+  threshold_seed = seed % 4 == 3 ? seed : 0;
+  Cluster cluster(seed, make_cluster_options(seed));
+  Scheduler& scheduler = cluster.get_scheduler();
+  ShardApplication application(cluster);
+  application.enable_command_workload();
+  application.enable_slot_moves();
+  CommandWorkload& workload = application.enable_gateways();
+  workload.has_link_faults = true;
+  workload.settings = {.max_inline_work = seed % 3 == 1 ? 200U : 16'384U};
+  application.enable_endpoints({.request_timeout = scheduler.draw_log_uniform_duration(40ms, 2s),
+                                .origin_timeout = scheduler.draw_log_uniform_duration(1ms, 2s),
+                                .early_map_probability = 0.5,
+                                .has_routers = kAccess == Access::kRouted});
+  cluster.start(application);
+  scheduler.run_until(500ms);
   const auto draw_node = [&]() -> SimulatedDataNode& {
     return cluster.get_data_node(scheduler.draw_index(cluster.get_data_nodes().size()));
   };
   for (int round = 0; round < 40; ++round) {
     SimulatedDataNode& node = draw_node();
-    const std::string& peer_name = draw_node().get_name();
-    const Duration duration = scheduler.draw_log_uniform_duration(20ms, 800ms);
     if (scheduler.draw_chance(0.15)) hand_over_shard(cluster, {});
-    if (scheduler.draw_chance(0.1)) node.stall_worker_for(duration / 2);
-    network.cut_path(node.get_name(), peer_name);
-    scheduler.schedule(duration, [&] { network.restore_path(node.get_name(), peer_name); });
+    if (scheduler.draw_chance(0.1))
+      node.stall_worker_for(scheduler.draw_log_uniform_duration(10ms, 400ms));
+    cut_path_for(cluster, node.get_name(), draw_node().get_name());
+    for (SimulatedRouter& router : application.get_routers()) interrupt_router(cluster, router);
     scheduler.run_until(scheduler.draw_duration({}, 200ms));
   }
   check_recovery(cluster);
@@ -110,37 +162,57 @@ RunResult run_interrupted_streams(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
+using enum Access;
+using enum Workload;
+
+TEST(EndpointFaults, RequestsExecuteOnceAndInOrder) {
+  expect_seeds_pass({.first = 0, .count = 4}, run_random_faults<kDirect, kCounters>);
+}
+
+TEST(EndpointFaults, KeysOfOneSlotAreLinearizable) {
+  expect_seeds_pass({.first = 0, .count = 2}, run_random_faults<kDirect, kSlot>);
+}
+
 TEST(EndpointFaults, FailuresOfOtherNodesAndMovesCauseNoError) {
   expect_seeds_pass({.first = 0, .count = 3}, run_failures_of_other_nodes);
 }
 
 TEST(EndpointFaults, InterruptedRequestsAreResentExactlyOnce) {
-  expect_seeds_pass({.first = 0, .count = 4}, run_interrupted_streams);
+  expect_seeds_pass({.first = 0, .count = 3}, run_interrupted_streams<kDirect>);
 }
 
-TEST(EndpointFaults, RequestsExecuteOnceAndInOrder) {
-  expect_seeds_pass({.first = 0, .count = 10}, run_counters);
+TEST(RouterFaults, RequestsExecuteOnceAndInOrder) {
+  expect_seeds_pass({.first = 0, .count = 4}, run_random_faults<kRouted, kCounters>);
 }
 
-TEST(EndpointFaults, KeysOfOneSlotAreLinearizable) {
-  expect_seeds_pass({.first = 0, .count = 4}, run_slot_workload);
+TEST(RouterFaults, KeysOfOneSlotAreLinearizable) {
+  expect_seeds_pass({.first = 0, .count = 2}, run_random_faults<kRouted, kSlot>);
+}
+
+TEST(RouterFaults, FailureOfTheEndpointCausesNoError) {
+  expect_seeds_pass({.first = 0, .count = 3}, run_failures_behind_routers);
+}
+
+TEST(RouterFaults, InterruptedRequestsAreResentExactlyOnce) {
+  expect_seeds_pass({.first = 0, .count = 3}, run_interrupted_streams<kRouted>);
 }
 
 constexpr DeliberateBug kBugs[] = {
-    {"bug_accept_older_path", run_interrupted_streams},
-    {"bug_ignore_stored_replies", run_interrupted_streams},
-    {"bug_delete_pending_replies", run_interrupted_streams},
-    {"bug_resend_on_abandoned_path", run_interrupted_streams},
-    {"bug_resend_above_fence_stamp", run_interrupted_streams},
-    {"bug_expire_without_horizon", run_interrupted_streams},
-    {"bug_move_without_receipts", run_interrupted_streams},
-    {"bug_move_without_fence", run_interrupted_streams},
-    {"bug_move_without_horizon", run_interrupted_streams},
-    {"bug_ignore_total_order", run_interrupted_streams},
-    {"bug_overtake_shared_reply", run_interrupted_streams},
-    {"bug_carry_no_reply", run_failures_of_other_nodes},
-    {"bug_relay_early_reply_at_once", run_counters},
-    {"bug_forget_lost_endpoint_watch", run_slot_workload},
+    {"bug_accept_older_path", run_interrupted_streams<kRouted>},
+    {"bug_ignore_stored_replies", run_interrupted_streams<kDirect>},
+    {"bug_delete_pending_replies", run_interrupted_streams<kRouted>},
+    {"bug_resend_on_abandoned_path", run_interrupted_streams<kRouted>},
+    {"bug_resend_above_fence_stamp", run_interrupted_streams<kRouted>},
+    {"bug_expire_without_horizon", run_interrupted_streams<kDirect>},
+    {"bug_move_without_receipts", run_interrupted_streams<kRouted>},
+    {"bug_move_without_fence", run_interrupted_streams<kRouted>},
+    {"bug_move_without_horizon", run_interrupted_streams<kRouted>},
+    {"bug_ignore_total_order", run_interrupted_streams<kDirect>},
+    {"bug_overtake_shared_reply", run_interrupted_streams<kDirect>},
+    {"bug_send_behind_unstored_reply", run_interrupted_streams<kRouted>},
+    {"bug_carry_no_reply", run_failures_behind_routers},
+    {"bug_relay_early_reply_at_once", run_random_faults<kDirect, kCounters>},
+    {"bug_forget_lost_endpoint_watch", run_random_faults<kDirect, kSlot>},
 };
 
 class EndpointBugs : public testing::TestWithParam<DeliberateBug> {};

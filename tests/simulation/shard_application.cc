@@ -387,7 +387,8 @@ class ShardApplication::Node final : public NodeApplication {
     }
     if (application.endpoint_workload_) {
       endpoint.emplace(*application.endpoint_workload_, *application.topology_, node, *links,
-                       application.endpoint_options_.request_timeout);
+                       application.endpoint_options_.request_timeout,
+ /*client_count=*/application.routers_.empty() ? 2 : 1);
     }
   }
 
@@ -454,6 +455,12 @@ EndpointWorkload& ShardApplication::enable_endpoints(const EndpointOptions& opti
   command_workload_->has_port_clients = false;
   EndpointWorkload& workload = endpoint_workload_.emplace(cluster_.get_scheduler());
   if (has_slot_workload()) workload.slot_workload = &*command_workload_->slot_workload;
+  if (!options.has_routers) return workload;
+  const auto find_endpoint = [](SimulatedDataNode& node) -> SimulatedEndpoint& {
+    return *static_cast<Node&>(node.get_application()).endpoint;
+  };
+  routers_.emplace_back(cluster_, workload, "cluster-router", EndpointKind::kCluster, find_endpoint);
+  routers_.emplace_back(cluster_, workload, "standalone-router", EndpointKind::kStandalone, find_endpoint);
   return workload;
 }
 
@@ -507,6 +514,7 @@ bool ShardApplication::is_available() {
 
 std::vector<const ClientGroup*> ShardApplication::list_endpoint_clients() {
   std::vector<const ClientGroup*> groups;
+  for (const SimulatedRouter& router : routers_) groups.push_back(&router.get_clients());
   for (const auto& node : cluster_.get_data_nodes()) {
     if (!node->is_running()) continue;
     for (const ClientGroup& clients : static_cast<Node&>(node->get_application()).endpoint->get_clients())

@@ -9,8 +9,8 @@
 #include "simulation/cluster.h"
 #include "simulation/command_workload.h"
 #include "simulation/key_workload.h"
-#include "simulation/simulated_endpoint.h"
 #include "simulation/simulated_reservations.h"
+#include "simulation/simulated_router.h"
 
 namespace keelkv::simulation {
 
@@ -19,6 +19,8 @@ struct EndpointOptions {
   Duration origin_timeout = shard::ShardOptions().origin_timeout;
   // The endpoints learn of this share of the moves at their start, and not at their end.
   double early_map_probability = 0;
+  // This adds a router for each kind of endpoint, and leaves the endpoints fewer direct clients.
+  bool has_routers = false;
 };
 
 class ShardApplication final : public Application {
@@ -45,6 +47,7 @@ class ShardApplication final : public Application {
   EndpointWorkload& enable_endpoints(const EndpointOptions& options);
   // Otherwise this is drawn. Precondition: there are several shards.
   void enable_slot_moves() { moves_slots_ = true; }
+  std::deque<SimulatedRouter>& get_routers() { return routers_; }
   // Makes every slow write reserve memory and log space, of which the nodes sometimes have little.
   void enable_reservations() {
     ledgers_.emplace(cluster_);
@@ -93,6 +96,7 @@ class ShardApplication final : public Application {
   std::optional<EndpointWorkload> endpoint_workload_;
   EndpointOptions endpoint_options_;
   std::optional<SimulatedTopology> topology_;
+  std::deque<SimulatedRouter> routers_;
   std::optional<ClockFaults> clock_faults_;
   std::optional<SimulatedLedgers> ledgers_;
   const Duration mean_request_interval_;

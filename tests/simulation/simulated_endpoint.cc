@@ -1,5 +1,7 @@
 #include "simulation/simulated_endpoint.h"
 
+#include "server/endpoint/router_link.h"
+
 namespace keelkv::simulation {
 
 // --- SimulatedTopology ---
@@ -49,15 +51,85 @@ void SimulatedTopology::update_topology() {
     }
   }
   for (const auto& node : cluster_.get_data_nodes())
-    topology->endpoints.push_back({node->get_name(), node->get_site(), node->get_name(), {1, 2}});
+    topology->endpoints.push_back({node->get_name(), node->get_site(), node->get_name(), kPorts});
   if (!topology_ || *topology != *topology_) topology_ = std::move(topology);
 }
 
 // --- SimulatedEndpoint ---
 
+class SimulatedEndpoint::RouterHost final : private server::RouterLink::Host,
+                                            private io::StreamHandler {
+ public:
+  RouterHost(SimulatedEndpoint& endpoint, SimulatedPipe& pipe, EndpointKind kind)
+      : endpoint_(endpoint),
+        worker_(endpoint.node_.get_worker()),
+        port_(endpoint.get_port(kind)),
+        connection_(pipe.open_side(1, worker_, *this)) {}
+
+ private:
+  void schedule_action(Duration delay, std::function<void()> action) {
+    worker_.schedule(delay, [link = std::weak_ptr(link_), action = std::move(action)] {
+      if (!link.expired()) action();
+    });
+  }
+
+  void schedule_tick() {
+    schedule_action(server::RouterLink::kTickInterval, [this] {
+      schedule_tick();
+      link_->tick();
+    });
+  }
+
+  // io::StreamHandler
+  std::size_t handle_input(std::string_view input) override {
+    if (link_) return link_->handle_input(input);
+    link_ = std::make_shared<server::RouterLink>(static_cast<server::RouterLink::Host&>(*this),
+                                                 port_, "ticket key");
+    link_->start();
+    schedule_tick();
+    return router::kUpgradeRequest.size();
+  }
+  void handle_close(const Error& error) override { close_link(error); }
+  void handle_output_drained() override { schedule_flush(); }
+
+  // server::RouterLink::Host
+  router::Connection& get_connection() override { return *connection_; }
+  UnixMilliseconds read_unix_time() const override { return endpoint_.read_unix_time(); }
+  router::Health get_health() const override { return router::Health::kServing; }
+  Duration get_write_timeout() const override {
+    return std::max<Duration>(endpoint_.streams_.get_options().request_timeout - 250ms, 1ms);
+  }
+  server::ClientConnection* add_connection(
+      server::ClientConnection::TransportFactory make_transport) override {
+    const std::uint64_t id = ++endpoint_.connection_count_;
+    auto& connection = endpoint_.routed_connections_[id];
+    connection = std::make_unique<server::ClientConnection>(port_, id, make_transport);
+    connection->use_endpoint_channel(endpoint_.streams_);
+    return connection.get();
+  }
+  std::unique_ptr<server::InputMemoryWait> start_memory_wait(
+      MemoryBudget& /*budget*/, std::function<void()> /*retry*/) override {
+    return nullptr;
+  }
+  void schedule_flush() override {
+    schedule_action({}, [this] { link_->flush(); });
+  }
+  void close_link(const Error& error) override {
+    if (error.code == ErrorCode::kCorruption)
+      worker_.get_scheduler().report_violation("{}", error.message);
+    endpoint_.routers_.remove_if([this](const auto& host) { return host.get() == this; });
+  }
+
+  SimulatedEndpoint& endpoint_;
+  Thread& worker_;
+  server::TestPort& port_;
+  const std::unique_ptr<router::Connection> connection_;
+  std::shared_ptr<server::RouterLink> link_;
+};
+
 SimulatedEndpoint::SimulatedEndpoint(EndpointWorkload& workload, SimulatedTopology& topology,
                                      SimulatedDataNode& node, SimulatedLinks& links,
-                                     Duration request_timeout)
+                                     Duration request_timeout, std::size_t client_count)
     : topology_(topology),
       node_(node),
       links_(links),
@@ -68,13 +140,19 @@ SimulatedEndpoint::SimulatedEndpoint(EndpointWorkload& workload, SimulatedTopolo
   refresh_topology();
   for (const EndpointKind kind : {EndpointKind::kCluster, EndpointKind::kStandalone}) {
     const auto connect = [this, kind](ClientSocket::ReplyHandler handle_reply) {
-      auto socket = std::make_unique<PortSocket>(get_port(kind), allocate_connection_id(),
+      auto socket = std::make_unique<PortSocket>(get_port(kind), ++connection_count_,
                                                  std::move(handle_reply));
       socket->get_connection().use_endpoint_channel(streams_);
       return socket;
     };
-    clients_.emplace_back(workload, node.get_worker(), node.get_name(), kind, connect);
+    clients_.emplace_back(workload, node.get_worker(), node.get_name(), kind, connect, client_count);
   }
+}
+
+SimulatedEndpoint::~SimulatedEndpoint() = default;
+
+void SimulatedEndpoint::accept_router(SimulatedPipe& pipe, EndpointKind kind) {
+  routers_.push_back(std::make_unique<RouterHost>(*this, pipe, kind));
 }
 
 void SimulatedEndpoint::refresh_topology() {

@@ -2,16 +2,20 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "server/endpoint/endpoint_streams.h"
 #include "simulation/endpoint_client.h"
 #include "simulation/simulated_links.h"
+#include "simulation/simulated_pipe.h"
 
 namespace keelkv::simulation {
 
 // Plays the controller, which tells the endpoints the owners of the slots and each site's gateways.
 class SimulatedTopology {
  public:
+  static constexpr EndpointPorts kPorts{1, 2};
+
   SimulatedTopology(Cluster& cluster, std::vector<ShardId> slot_owners);
 
   const std::shared_ptr<const control::Topology>& get_topology() const { return topology_; }
@@ -32,16 +36,19 @@ class SimulatedEndpoint final : private server::EndpointStreams::Host, private s
   static constexpr Duration kRequestTimeout = 850ms;
 
   SimulatedEndpoint(EndpointWorkload& workload, SimulatedTopology& topology,
-                    SimulatedDataNode& node, SimulatedLinks& links, Duration request_timeout);
+                    SimulatedDataNode& node, SimulatedLinks& links, Duration request_timeout, std::size_t client_count);
+
+  ~SimulatedEndpoint() override;
+
+  void accept_router(SimulatedPipe& pipe, EndpointKind kind);
+  const std::deque<ClientGroup>& get_clients() const { return clients_; }
+
+ private:
+  class RouterHost;
 
   server::TestPort& get_port(EndpointKind kind) {
     return kind == EndpointKind::kCluster ? cluster_port_ : standalone_port_;
   }
-  server::EndpointStreams& get_streams() { return streams_; }
-  std::uint64_t allocate_connection_id() { return ++connection_count_; }
-  const std::deque<ClientGroup>& get_clients() const { return clients_; }
-
- private:
   void refresh_topology();
 
   // server::EndpointStreams::Host
@@ -59,6 +66,7 @@ class SimulatedEndpoint final : private server::EndpointStreams::Host, private s
     schedule_at(read_clock(), std::move(action));
   }
   void handle_message(const server::Message& /*message*/) override {}
+  void destroy_connection(std::uint64_t id) override { routed_connections_.extract(id); }
 
   SimulatedTopology& topology_;
   SimulatedDataNode& node_;
@@ -69,6 +77,8 @@ class SimulatedEndpoint final : private server::EndpointStreams::Host, private s
   server::TestPort cluster_port_;
   server::TestPort standalone_port_;
   std::deque<ClientGroup> clients_;
+  std::map<std::uint64_t, std::unique_ptr<server::ClientConnection>> routed_connections_;
+  std::list<std::unique_ptr<RouterHost>> routers_;
 };
 
 }  // namespace keelkv::simulation

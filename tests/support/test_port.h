@@ -28,6 +28,8 @@ class TestWorker {
     return nullptr;
   }
   virtual std::unique_ptr<RemoteReservation> open_log_reservation() { return nullptr; }
+  // Other than a router's sessions, the connections belong to the tests.
+  virtual void destroy_connection(std::uint64_t /*id*/) {}
   // Decides for each new connection.
   virtual bool should_use_gateway() { return false; }
 };
@@ -103,9 +105,10 @@ class TestPort final : public TestContext, public PortExecutor {
   }
   std::function<void(SessionTask)> make_session_poster(std::uint64_t session_id) override;
   void run_short_task(std::function<void()> task) override { task(); }
-  // The tests own the connections.
-  void destroy_connection(std::uint64_t /*id*/) override {}
-  void schedule_connection_destruction(std::uint64_t /*id*/) override {}
+  void destroy_connection(std::uint64_t id) override { worker.destroy_connection(id); }
+  void schedule_connection_destruction(std::uint64_t id) override {
+    if (is_endpoint()) worker.schedule_at(read_clock(), [this, id] { destroy_connection(id); });
+  }
   void confirm_users(std::uint64_t session_id, Duration timeout) override;
 
   std::set<MonotonicTime> scheduled_times_;
