@@ -202,8 +202,7 @@ void OutcomeKeeper::log_deletion(Origin& origin) {
   bool deletes_replies = false;
   for (const Stamp stamp : list_stored_stamps(*origin.entry)) {
     if (stamp >= acknowledgement.end_stamp) continue;
-    if (std::ranges::binary_search(acknowledgement.pending_stamps, stamp) &&
-        !reach_injection_point("bug_delete_pending_replies")) {
+    if (std::ranges::binary_search(acknowledgement.pending_stamps, stamp)) {
       deletion.kept_stamps.push_back(stamp);
     } else {
       deletes_replies = true;

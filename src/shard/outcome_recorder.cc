@@ -131,8 +131,7 @@ Decision OutcomeRecorder::check_with_table(const RequestIdentity& request, Reply
   const bool is_stamp_valid = request.stamp <= max_stamp;
   // An expiry must raise the horizon above a resend, or an earlier send could execute afterwards.
   const bool needs_higher_stamp = request.is_resend && is_stamp_valid &&
-                                  request.stamp > origin.fence_stamp &&
-                                  !reach_injection_point("bug_resend_above_fence_stamp");
+                                  request.stamp > origin.fence_stamp;
   if (!state.has_fence() || needs_higher_stamp) {
     state.keeper.log_fence(origin, state.path,
                            (is_stamp_valid ? request.stamp : 0) + kFenceMarginMicroseconds.get());
@@ -148,8 +147,7 @@ Decision OutcomeRecorder::check_with_table(const RequestIdentity& request, Reply
   const OriginEntry& entry = *origin.entry;
   StoredReplies::Match match;
   if (request.is_resend && !reach_injection_point("bug_ignore_stored_replies")) {
-    if (state.path <= entry.abandoned_path &&
-        !reach_injection_point("bug_resend_on_abandoned_path"))
+    if (state.path <= entry.abandoned_path)
       return end_stream(Admission::kExecute);
     match = entry.stored_replies.find_request(request);
   }

@@ -233,8 +233,7 @@ bool OutcomeTable::apply(const OutcomeImport& import) {
 void OutcomeTable::import_origin(const OriginState& source, const std::vector<SlotRange>& slots) {
   OriginEntry& entry = get_or_create_origin(source.id);
   copy_floors(source.floors, slots, entry.floors);
-  if (!reach_injection_point("bug_move_without_fence"))
-    entry.fence = std::max(entry.fence, source.fence);
+  entry.fence = std::max(entry.fence, source.fence);
   entry.abandoned_path = std::max(entry.abandoned_path, source.abandoned_path);
   entry.highest_stamp = std::max(entry.highest_stamp, source.highest_stamp);
   if (source.replies.empty() || reach_injection_point("bug_move_without_receipts")) return;

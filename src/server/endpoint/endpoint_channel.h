@@ -104,8 +104,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
                        std::string_view resolved_request);
   void handle_script_reads(const ShardStream& stream, RequestTag tag, const ScriptReads& reads);
   void handle_stamp_floor(shard::Stamp floor);
-  // See NodeLoss for `loss`.
-  void handle_stream_end(const ShardStream& stream, NodeLoss loss);
+  void handle_stream_end(const ShardStream& stream, LostNode lost_node);
   // Applies the timeout, and sends the replies that have waited for later ones.
   void handle_tick();
   // Adds the unanswered requests to `pending_stamps` if the oldest has arrived before `time`, and
@@ -132,8 +131,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     std::uint32_t reply_bytes = 0;
     Slot slot = 0;
     std::uint16_t flags = 0;  // These are RequestFlags.
+    LostNode lost_node = 0;  // This node has stopped while it had the request.
     State state = State::kUnsent;
-    bool has_lost_node : 1 = false;  // A node has stopped while it had the request.
     bool may_write : 1 = false;
     bool is_exclusive : 1 = false;  // No request of the client precedes or follows it unanswered.
     bool is_internal : 1 = false;

@@ -169,7 +169,7 @@ void EndpointChannel::handle_blocking(Progress progress, std::string_view resolv
   }
   if (!resolved_request.empty()) replace_blocking_request(resolved_request);
   if (routing_) routing_->source.handle_blocking(resolved_request);
-  requests_[0].has_lost_node = false;
+  requests_[0].lost_node = 0;
   blocking_.is_blocked = blocking_.is_blocked_on_stream = true;
   blocking_.is_abandoned |= progress == Progress::kAbandoned;
   if (blocking_.is_unblocked && !blocking_.is_abandoned) {
@@ -194,7 +194,7 @@ void EndpointChannel::handle_stamp_floor(shard::Stamp floor) {
   routing_ ? routing_->source.handle_stamp_floor(floor) : streams_.get_stamps().advance_to(floor);
 }
 
-void EndpointChannel::handle_stream_end(const ShardStream& stream, NodeLoss loss) {
+void EndpointChannel::handle_stream_end(const ShardStream& stream, LostNode lost_node) {
   bool has_interrupted_request = false;
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     Request& request = requests_[index];
@@ -211,8 +211,9 @@ void EndpointChannel::handle_stream_end(const ShardStream& stream, NodeLoss loss
       details = {.callback = std::move(details.callback)};
     }
     // A request that has been on two stopped nodes may be the cause, and must not reach the third.
-    if (request.has_lost_node && loss == NodeLoss::kOtherNode) fail_request(index);
-    request.has_lost_node |= loss != NodeLoss::kNone;
+    if (lost_node == 0) continue;
+    if (request.lost_node != 0 && request.lost_node != lost_node) fail_request(index);
+    request.lost_node = lost_node;
   }
   if (!has_interrupted_request) return;
   if (std::exchange(blocking_.is_blocked_on_stream, false)) progress_time_ = streams_.get_time();

@@ -128,11 +128,11 @@ void EndpointStreams::suspect_node(const std::string& node_name) const {
   for (const std::unique_ptr<ShardStream>& stream : streams_) stream->suspect_node(node_name);
 }
 
-void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests, NodeLoss loss) {
+void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests, LostNode lost_node) {
   ++ended_stream_count_;
   if (!has_requests) return;
   for (ActiveChannelHook& hook : active_channels_)
-    get_channel(hook).handle_stream_end(stream, loss);
+    get_channel(hook).handle_stream_end(stream, lost_node);
 }
 
 // --- Slots ---

@@ -104,7 +104,7 @@ class EndpointStreams {
   std::uint64_t allocate_attempt() { return ++statistics_.stream_count; }
   void schedule_update();
   void suspect_node(const std::string& node_name) const;
-  void handle_stream_end(ShardStream& stream, bool has_requests, NodeLoss loss);
+  void handle_stream_end(ShardStream& stream, bool has_requests, LostNode lost_node);
   void handle_redirection(const ShardStream& source, const Redirection& redirection);
 
  private:

@@ -1,5 +1,6 @@
 #include "server/endpoint/shard_stream.h"
 
+#include "base/checksum.h"
 #include "server/endpoint/endpoint_channel.h"
 #include "server/endpoint/endpoint_streams.h"
 
@@ -20,6 +21,10 @@ constexpr Duration kMaxWatchDelay = 1s;
 constexpr Duration kMaxAcknowledgementDelay = 1s;
 // A list of pending stamps is sent after this many replies, or as many as it has stamps.
 constexpr std::size_t kMinRepliesPerStampList = 256;
+
+LostNode identify_lost_node(std::string_view node_name) {
+  return node_name.empty() ? 0 : 1 + (compute_checksum(node_name) % UINT16_MAX);
+}
 
 }  // namespace
 
@@ -64,7 +69,7 @@ class ShardStream::Relay final : public EndpointStream::Listener {
       return stream.reset();
     }
     owner_.deactivate_relay(
-        owner_.record_loss(stream->has_lost_link() ? node_name : stream->get_lost_primary()));
+        identify_lost_node(stream->has_lost_link() ? node_name : stream->get_lost_primary()));
     if (redirection) streams_.handle_redirection(owner_, *redirection);
   }
 
@@ -290,14 +295,7 @@ void ShardStream::activate_relay(Relay& relay) {
   wake_waiters();
 }
 
-NodeLoss ShardStream::record_loss(std::string node_name) {
-  if (node_name.empty()) return NodeLoss::kNone;
-  if (node_name == last_lost_node_) return NodeLoss::kSameNode;
-  last_lost_node_ = std::move(node_name);
-  return NodeLoss::kOtherNode;
-}
-
-void ShardStream::deactivate_relay(NodeLoss loss) {
+void ShardStream::deactivate_relay(LostNode lost_node) {
   std::exchange(active_relay_, nullptr)->stream.reset();
   stream_ = nullptr;
   attempt_ = 0;
@@ -305,7 +303,7 @@ void ShardStream::deactivate_relay(NodeLoss loss) {
   unacknowledged_contexts_.clear();
   interruption_time_ = streams_.get_time();
   search_start_time_.reset();
-  streams_.handle_stream_end(*this, /*has_requests=*/std::exchange(request_count_, 0) > 0, loss);
+  streams_.handle_stream_end(*this, /*has_requests=*/std::exchange(request_count_, 0) > 0, lost_node);
 }
 
 std::optional<Duration> ShardStream::get_update_delay() const {

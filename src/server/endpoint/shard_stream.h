@@ -18,13 +18,9 @@ class EndpointStreams;
 // Identifies an EndpointChannel among those of its worker.
 using ChannelIndex = std::uint32_t;
 
-// Says whether a stream has ended because a relay or a primary has stopped. One failure stops only
-// one copy of a shard, however many streams it interrupts.
-enum class NodeLoss : std::uint8_t {
-  kNone,
-  kSameNode,  // The shard's previous loss was of the same node.
-  kOtherNode,
-};
+// This is a hash of the name of the relay or primary whose stop has ended a stream, or 0. One failure
+// stops only one node, however many streams it interrupts.
+using LostNode = std::uint16_t;
 
 // Keeps one EndpointStream to its shard active. It replaces that stream when it ends, when its
 // relay is silent, and when a better relay has opened another. Each active stream has a new
@@ -110,8 +106,7 @@ class ShardStream {
   bool is_suspect(const Relay& relay) const;
   bool may_leave_relay(const Relay& better_relay) const;
   void activate_relay(Relay& relay);
-  void deactivate_relay(NodeLoss loss = NodeLoss::kNone);
-  NodeLoss record_loss(std::string node_name);
+  void deactivate_relay(LostNode lost_node = 0);
 
   EndpointStream* stream_ = nullptr;
   std::uint64_t attempt_ = 0;
@@ -132,7 +127,6 @@ class ShardStream {
   Duration probe_time_{};
   Duration running_time_ = -1h;
   Duration shared_running_time_ = -1h;
-  std::string last_lost_node_;
   Duration watch_time_ = -1h;
 };
 
