@@ -90,9 +90,10 @@ void EndpointClient::send_request(std::size_t tag_index) {
   const std::string counter_key = make_key(tag_index, counter_name_);
   const std::size_t choice = scheduler_.draw_index(100);
   if (choice < 25) return send_command({Kind::kIncrement, tag_index}, {"INCR", counter_key});
+  if (choice < 29) return send_watched_read(tag_index);
   // GETEX is a write that leaves no record.
   if (choice < 45)
-    return send_command({Kind::kCounterRead, tag_index}, {choice < 38 ? "GET" : "GETEX", counter_key});
+    return send_command({Kind::kCounterRead, tag_index}, {choice < 40 ? "GET" : "GETEX", counter_key});
   if (choice < 65) {
     const std::size_t number = checker_.begin_write(writer_index_, tag_index);
     return send_command({Kind::kRegisterWrite, tag_index, number},
@@ -110,6 +111,13 @@ void EndpointClient::send_request(std::size_t tag_index) {
   // No receipt carries the larger reply, and it travels in parts.
   const std::string script = fmt::format("return string.rep('x', {})", choice < 99 ? 3000 : 70'000);
   send_command({Kind::kLargeRead, tag_index}, {"EVAL_RO", script, "1", counter_key});
+}
+
+// WATCH takes the read to another session of the primary than the preceding requests.
+void EndpointClient::send_watched_read(std::size_t tag_index) {
+  send_command({}, {"WATCH", make_key(tag_index, "unwritten")});
+  send_command({Kind::kCounterRead, tag_index}, {"GET", make_key(tag_index, counter_name_)});
+  send_command({}, {"UNWATCH"});
 }
 
 void EndpointClient::send_register_reads() {

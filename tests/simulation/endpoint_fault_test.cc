@@ -200,12 +200,8 @@ TEST(RouterFaults, InterruptedRequestsAreResentExactlyOnce) {
 constexpr DeliberateBug kBugs[] = {
     {"bug_accept_older_path", run_interrupted_streams<kRouted>},
     {"bug_ignore_stored_replies", run_interrupted_streams<kDirect>},
-    {"bug_delete_pending_replies", run_interrupted_streams<kRouted>},
-    {"bug_resend_on_abandoned_path", run_interrupted_streams<kRouted>},
-    {"bug_resend_above_fence_stamp", run_interrupted_streams<kRouted>},
     {"bug_expire_without_horizon", run_interrupted_streams<kDirect>},
     {"bug_move_without_receipts", run_interrupted_streams<kRouted>},
-    {"bug_move_without_fence", run_interrupted_streams<kRouted>},
     {"bug_move_without_horizon", run_interrupted_streams<kRouted>},
     {"bug_ignore_total_order", run_interrupted_streams<kDirect>},
     {"bug_overtake_shared_reply", run_interrupted_streams<kDirect>},

@@ -294,8 +294,12 @@ TEST_F(OutcomesTest, ExpiredOriginGetsNoSecondExecution) {
   TestPath attached(copy_, {0, 1}, kOriginId + 1);
   attached.write(make_request(1), "attached");
   TestPath(copy_, {0, 5}).write(make_request(1), "one");
-  // This resend has no record, and its first send may still be under way.
-  TestPath(copy_, {0, 6}).read(make_resend(9'000'000), "nil");
+  {
+    TestPath path(copy_, {0, 6});
+    path.read(make_request(2), "nil");
+    // This resend has no record, and its first send may still be under way.
+    path.read(make_resend(9'000'000), "nil");
+  }
   advance_time(copy_, 6min);
   EXPECT_EQ(get_table().get_origin_count(), 1);
   EXPECT_EQ(attached.check(make_request(2)).verdict, Verdict::kExecute);
