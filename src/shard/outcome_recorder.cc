@@ -130,8 +130,8 @@ Decision OutcomeRecorder::check_with_table(const RequestIdentity& request, Reply
   const Stamp max_stamp = state.keeper.get_max_stamp(origin);
   const bool is_stamp_valid = request.stamp <= max_stamp;
   // An expiry must raise the horizon above a resend, or an earlier send could execute afterwards.
-  const bool needs_higher_stamp = request.is_resend && is_stamp_valid &&
-                                  request.stamp > origin.fence_stamp;
+  const bool needs_higher_stamp =
+      request.is_resend && is_stamp_valid && request.stamp > origin.fence_stamp;
   if (!state.has_fence() || needs_higher_stamp) {
     state.keeper.log_fence(origin, state.path,
                            (is_stamp_valid ? request.stamp : 0) + kFenceMarginMicroseconds.get());
@@ -147,8 +147,7 @@ Decision OutcomeRecorder::check_with_table(const RequestIdentity& request, Reply
   const OriginEntry& entry = *origin.entry;
   StoredReplies::Match match;
   if (request.is_resend && !reach_injection_point("bug_ignore_stored_replies")) {
-    if (state.path <= entry.abandoned_path)
-      return end_stream(Admission::kExecute);
+    if (state.path <= entry.abandoned_path) return end_stream(Admission::kExecute);
     match = entry.stored_replies.find_request(request);
   }
   if (match.header) {

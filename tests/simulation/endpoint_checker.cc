@@ -12,7 +12,9 @@ EndpointChecker::WriterIndex EndpointChecker::add_writer(bool has_total_order) {
 }
 
 std::size_t EndpointChecker::begin_write(WriterIndex writer_index, std::size_t tag_index) {
-  last_writer_index_ = writer_index;
+  constexpr std::size_t kRecentWriteCount = 12;
+  recent_writer_indexes_.push_back(writer_index);
+  if (recent_writer_indexes_.size() > kRecentWriteCount) recent_writer_indexes_.pop_front();
   std::vector<Write>& writes = writers_[writer_index].writes;
   writes.push_back({tag_index, scheduler_.get_time()});
   return writes.size();
@@ -33,7 +35,8 @@ void EndpointChecker::finish_write(WriterIndex writer_index, std::size_t number,
 void EndpointChecker::check_write(WriterIndex writer_index, std::size_t number) {
   const Write& write = writers_[writer_index].writes[number - 1];
   if (write.outcome == RequestOutcome::kRefused && write.first_seen_time)
-    scheduler_.report_violation("write {} of writer {} was refused, and read", number, writer_index);
+    scheduler_.report_violation("write {} of writer {} was refused, and read", number,
+                                writer_index);
   if (write.outcome == RequestOutcome::kExecuted && write.was_overtaken) {
     scheduler_.report_violation("a reader missed write {} of writer {} after a later one", number,
                                 writer_index);
@@ -41,7 +44,9 @@ void EndpointChecker::check_write(WriterIndex writer_index, std::size_t number) 
 }
 
 EndpointChecker::Read EndpointChecker::draw_read(std::optional<WriterIndex> writer_index) {
-  Read read{writer_index.value_or(last_writer_index_), scheduler_.draw_index(kTagCount)};
+  if (!writer_index && !recent_writer_indexes_.empty())
+    writer_index = recent_writer_indexes_[scheduler_.draw_index(recent_writer_indexes_.size())];
+  Read read{writer_index.value_or(0), scheduler_.draw_index(kTagCount)};
   const Writer& writer = writers_[read.writer_index];
   if (!writer.writes.empty()) {
     const std::size_t age = scheduler_.draw_index(std::min<std::size_t>(writer.writes.size(), 3));

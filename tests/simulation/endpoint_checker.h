@@ -90,7 +90,7 @@ class EndpointChecker {
 
   Scheduler& scheduler_;
   std::deque<Writer> writers_;
-  WriterIndex last_writer_index_ = 0;
+  std::deque<WriterIndex> recent_writer_indexes_;
   std::vector<Element> elements_;
   std::array<Queue, kTagCount> queues_;
 };

@@ -93,13 +93,13 @@ void EndpointClient::send_request(std::size_t tag_index) {
   if (choice < 29) return send_watched_read(tag_index);
   // GETEX is a write that leaves no record.
   if (choice < 45)
-    return send_command({Kind::kCounterRead, tag_index}, {choice < 40 ? "GET" : "GETEX", counter_key});
-  if (choice < 65) {
-    const std::size_t number = checker_.begin_write(writer_index_, tag_index);
-    return send_command({Kind::kRegisterWrite, tag_index, number},
-                        {"SET", make_register_key(tag_index, writer_index_), std::to_string(number)});
+    return send_command({Kind::kCounterRead, tag_index},
+                        {choice < 40 ? "GET" : "GETEX", counter_key});
+  if (choice < 80) {
+    if (choice >= 55) send_register_reads();
+    if (choice < 72) send_register_write(tag_index);
+    return;
   }
-  if (choice < 80) return send_register_reads();
   if (choice < 85) {
     const std::size_t element = checker_.begin_push(tag_index);
     return send_command({Kind::kPush, tag_index, element},
@@ -118,6 +118,12 @@ void EndpointClient::send_watched_read(std::size_t tag_index) {
   send_command({}, {"WATCH", make_key(tag_index, "unwritten")});
   send_command({Kind::kCounterRead, tag_index}, {"GET", make_key(tag_index, counter_name_)});
   send_command({}, {"UNWATCH"});
+}
+
+void EndpointClient::send_register_write(std::size_t tag_index) {
+  const std::size_t number = checker_.begin_write(writer_index_, tag_index);
+  send_command({Kind::kRegisterWrite, tag_index, number},
+               {"SET", make_register_key(tag_index, writer_index_), std::to_string(number)});
 }
 
 void EndpointClient::send_register_reads() {
@@ -242,7 +248,8 @@ ClientGroup::ClientGroup(EndpointWorkload& workload, Thread& thread, const std::
     if (workload.slot_workload == nullptr) {
       clients_.emplace_back(workload, thread, name, kind, connect);
     } else {
-      slot_connections_.emplace_back(*workload.slot_workload, thread, connect, make_key(index % 2, ""),
+      slot_connections_.emplace_back(*workload.slot_workload, thread, connect,
+                                     make_key(index % 2, ""),
                                      /*is_replica_reader=*/false, [] { return true; });
     }
   }

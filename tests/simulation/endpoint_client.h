@@ -72,6 +72,7 @@ class EndpointClient {
   void send_batch();
   void send_request(std::size_t tag_index);
   void send_watched_read(std::size_t tag_index);
+  void send_register_write(std::size_t tag_index);
   void send_register_reads();
   void send_pop(std::size_t tag_index, bool may_block);
   void send_block(std::size_t tag_index);

@@ -109,10 +109,11 @@ RunResult run_failures_behind_routers(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
-void cut_path_for(Cluster& cluster, const std::string& source, const std::string& destination) {
+void cut_path_for(Cluster& cluster, const std::string& source, const std::string& destination,
+                  Duration min_duration = 20ms) {
   Scheduler& scheduler = cluster.get_scheduler();
   cluster.get_network().cut_path(source, destination);
-  scheduler.schedule(scheduler.draw_log_uniform_duration(20ms, 800ms),
+  scheduler.schedule(scheduler.draw_log_uniform_duration(min_duration, 800ms),
                      [&] { cluster.get_network().restore_path(source, destination); });
 }
 
@@ -162,6 +163,35 @@ RunResult run_interrupted_streams(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
+// Only the member in the primary's site gets its last records, which the next primary then lacks.
+RunResult run_lost_offers(std::uint64_t seed) {
+  ClusterOptions options;
+  options.client.lease_duration = 100ms;
+  Cluster cluster(seed, options);
+  Scheduler& scheduler = cluster.get_scheduler();
+  ShardApplication application(cluster);
+  application.enable_command_workload();
+  application.enable_gateways().settings = {};
+  application.enable_endpoints({});
+  cluster.start(application);
+  scheduler.run_until(500ms);
+  for (int round = 0; round < 3; ++round) {
+    const SimulatedDataNode* const leader = cluster.find_leader(0);
+    if (leader == nullptr) break;
+    for (const auto& log_node : cluster.get_log_nodes()) {
+      const log::NodeAddress& member = log_node->get_address();
+      for (const auto& node : cluster.get_data_nodes()) {
+        if ((node.get() == leader) != (member.site == leader->get_site()))
+          cut_path_for(cluster, node->get_name(), member.name, 600ms);
+      }
+    }
+    scheduler.run_until(1200ms);
+  }
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
 using enum Access;
 using enum Workload;
 
@@ -179,6 +209,10 @@ TEST(EndpointFaults, FailuresOfOtherNodesAndMovesCauseNoError) {
 
 TEST(EndpointFaults, InterruptedRequestsAreResentExactlyOnce) {
   expect_seeds_pass({.first = 0, .count = 3}, run_interrupted_streams<kDirect>);
+}
+
+TEST(EndpointFaults, RepliesOfLostRecordsAreWithheld) {
+  expect_seeds_pass({.first = 0, .count = 2}, run_lost_offers);
 }
 
 TEST(RouterFaults, RequestsExecuteOnceAndInOrder) {
@@ -205,9 +239,9 @@ constexpr DeliberateBug kBugs[] = {
     {"bug_move_without_horizon", run_interrupted_streams<kRouted>},
     {"bug_ignore_total_order", run_interrupted_streams<kDirect>},
     {"bug_overtake_shared_reply", run_interrupted_streams<kDirect>},
-    {"bug_send_behind_unstored_reply", run_interrupted_streams<kRouted>},
+    {"bug_send_behind_unstored_reply", run_failures_behind_routers},
     {"bug_carry_no_reply", run_failures_behind_routers},
-    {"bug_relay_early_reply_at_once", run_random_faults<kDirect, kCounters>},
+    {"bug_relay_early_reply_at_once", run_lost_offers},
     {"bug_forget_lost_endpoint_watch", run_random_faults<kDirect, kSlot>},
 };
 

@@ -49,7 +49,8 @@ enum class DoubleFault {
 // and requires that the application is available again, all members vote and all copies converge.
 // The number of data nodes is drawn too if `data_node_count` is 0.
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
-                          DoubleFault double_fault = DoubleFault::kNone, std::size_t data_node_count = 0);
+                          DoubleFault double_fault = DoubleFault::kNone,
+                          std::size_t data_node_count = 0);
 
 // Injects one failure into the site of `node`, and repairs it. Data node 0 loses its last messages.
 void run_single_failure(Cluster& cluster, SimulatedDataNode& node);

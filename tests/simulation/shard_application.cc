@@ -225,7 +225,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
             .initial_slots = {get_initial_slots(cluster_, shard_id)},
             .reply_timeout = 600ms,
             .fragment_bytes = 128,
- .origin_timeout = application_.endpoint_options_.origin_timeout};
+            .origin_timeout = application_.endpoint_options_.origin_timeout};
   }
 
   void tick() {
@@ -388,7 +388,7 @@ class ShardApplication::Node final : public NodeApplication {
     if (application.endpoint_workload_) {
       endpoint.emplace(*application.endpoint_workload_, *application.topology_, node, *links,
                        application.endpoint_options_.request_timeout,
- /*client_count=*/application.routers_.empty() ? 2 : 1);
+                       /*client_count=*/application.routers_.empty() ? 2 : 1);
     }
   }
 
@@ -459,8 +459,10 @@ EndpointWorkload& ShardApplication::enable_endpoints(const EndpointOptions& opti
   const auto find_endpoint = [](SimulatedDataNode& node) -> SimulatedEndpoint& {
     return *static_cast<Node&>(node.get_application()).endpoint;
   };
-  routers_.emplace_back(cluster_, workload, "cluster-router", EndpointKind::kCluster, find_endpoint);
-  routers_.emplace_back(cluster_, workload, "standalone-router", EndpointKind::kStandalone, find_endpoint);
+  routers_.emplace_back(cluster_, workload, "cluster-router", EndpointKind::kCluster,
+                        find_endpoint);
+  routers_.emplace_back(cluster_, workload, "standalone-router", EndpointKind::kStandalone,
+                        find_endpoint);
   return workload;
 }
 
@@ -514,10 +516,12 @@ bool ShardApplication::is_available() {
 
 std::vector<const ClientGroup*> ShardApplication::list_endpoint_clients() {
   std::vector<const ClientGroup*> groups;
+  groups.reserve(routers_.size());
   for (const SimulatedRouter& router : routers_) groups.push_back(&router.get_clients());
   for (const auto& node : cluster_.get_data_nodes()) {
     if (!node->is_running()) continue;
-    for (const ClientGroup& clients : static_cast<Node&>(node->get_application()).endpoint->get_clients())
+    for (const ClientGroup& clients :
+         static_cast<Node&>(node->get_application()).endpoint->get_clients())
       groups.push_back(&clients);
   }
   return groups;

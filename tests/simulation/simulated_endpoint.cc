@@ -8,7 +8,7 @@ namespace keelkv::simulation {
 
 SimulatedTopology::SimulatedTopology(Cluster& cluster, std::vector<ShardId> slot_owners)
     : cluster_(cluster), slot_owners_(slot_owners.begin(), slot_owners.end()) {
- update_topology();
+  update_topology();
 }
 
 void SimulatedTopology::set_slot_owner(Slot slot, ShardId shard_id) {
@@ -47,7 +47,8 @@ void SimulatedTopology::update_topology() {
     topology->site_views.resize(route.copies.size());
     for (std::size_t index = 0; index < route.copies.size(); ++index) {
       topology->site_views[index].site = route.copies[index].site;
-      topology->site_views[index].shards.push_back({.id = shard_id, .copies = {route.copies[index]}});
+      topology->site_views[index].shards.push_back(
+          {.id = shard_id, .copies = {route.copies[index]}});
     }
   }
   for (const auto& node : cluster_.get_data_nodes())
@@ -95,7 +96,9 @@ class SimulatedEndpoint::RouterHost final : private server::RouterLink::Host,
   // server::RouterLink::Host
   router::Connection& get_connection() override { return *connection_; }
   UnixMilliseconds read_unix_time() const override { return endpoint_.read_unix_time(); }
-  router::Health get_health() const override { return router::Health::kServing; }
+  router::Health poll_health(bool /*has_late_request*/) override {
+    return router::Health::kServing;
+  }
   Duration get_write_timeout() const override {
     return std::max<Duration>(endpoint_.streams_.get_options().request_timeout - 250ms, 1ms);
   }
@@ -145,7 +148,8 @@ SimulatedEndpoint::SimulatedEndpoint(EndpointWorkload& workload, SimulatedTopolo
       socket->get_connection().use_endpoint_channel(streams_);
       return socket;
     };
-    clients_.emplace_back(workload, node.get_worker(), node.get_name(), kind, connect, client_count);
+    clients_.emplace_back(workload, node.get_worker(), node.get_name(), kind, connect,
+                          client_count);
   }
 }
 

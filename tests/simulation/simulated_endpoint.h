@@ -36,7 +36,8 @@ class SimulatedEndpoint final : private server::EndpointStreams::Host, private s
   static constexpr Duration kRequestTimeout = 850ms;
 
   SimulatedEndpoint(EndpointWorkload& workload, SimulatedTopology& topology,
-                    SimulatedDataNode& node, SimulatedLinks& links, Duration request_timeout, std::size_t client_count);
+                    SimulatedDataNode& node, SimulatedLinks& links, Duration request_timeout,
+                    std::size_t client_count);
 
   ~SimulatedEndpoint() override;
 

@@ -94,7 +94,8 @@ std::unique_ptr<router::Connection> SimulatedRouter::connect(const io::Endpoint&
   const auto pipe = std::make_shared<SimulatedPipe>(scheduler, delay, is_cut);
   scheduler.schedule(delay, [this, &node, pipe] {
     if (!node.is_running()) return pipe->refuse_connection();
-    node.get_worker().run([this, &node, pipe] { find_endpoint_(node).accept_router(*pipe, kind_); });
+    node.get_worker().run(
+        [this, &node, pipe] { find_endpoint_(node).accept_router(*pipe, kind_); });
   });
   return pipe->open_side(0, thread_, handler);
 }

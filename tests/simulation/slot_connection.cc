@@ -8,8 +8,9 @@ constexpr Duration kReplyTimeout = 20s;
 
 }  // namespace
 
-SlotConnection::SlotConnection(slot_check::SlotWorkload& workload, Thread& worker, Connector connect,
-                               std::string hash_tag, bool is_replica_reader, std::function<bool()> is_served)
+SlotConnection::SlotConnection(slot_check::SlotWorkload& workload, Thread& worker,
+                               Connector connect, std::string hash_tag, bool is_replica_reader,
+                               std::function<bool()> is_served)
     : workload_(workload),
       worker_(worker),
       connect_(std::move(connect)),
@@ -39,7 +40,8 @@ void SlotConnection::schedule_operation() {
     if (is_idle()) progress_time_ = scheduler.get_time();
     if (scheduler.get_time() - progress_time_ > kReplyTimeout)
       scheduler.report_violation("no reply to {}", client_->describe_pending_request());
-    if ((!workload_.is_auditing() && scheduler.draw_chance(0.005)) || connection_->is_closed()) reconnect();
+    if ((!workload_.is_auditing() && scheduler.draw_chance(0.005)) || connection_->is_closed())
+      reconnect();
     if (is_served_() || scheduler.draw_chance(0.05)) client_->start_operation();
   });
 }

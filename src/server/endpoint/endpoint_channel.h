@@ -131,7 +131,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     std::uint32_t reply_bytes = 0;
     Slot slot = 0;
     std::uint16_t flags = 0;  // These are RequestFlags.
-    LostNode lost_node = 0;  // This node has stopped while it had the request.
+    LostNode lost_node = 0;   // This node has stopped while it had the request.
     State state = State::kUnsent;
     bool may_write : 1 = false;
     bool is_exclusive : 1 = false;  // No request of the client precedes or follows it unanswered.

@@ -128,7 +128,8 @@ void EndpointStreams::suspect_node(const std::string& node_name) const {
   for (const std::unique_ptr<ShardStream>& stream : streams_) stream->suspect_node(node_name);
 }
 
-void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests, LostNode lost_node) {
+void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests,
+                                        LostNode lost_node) {
   ++ended_stream_count_;
   if (!has_requests) return;
   for (ActiveChannelHook& hook : active_channels_)

@@ -303,7 +303,8 @@ void ShardStream::deactivate_relay(LostNode lost_node) {
   unacknowledged_contexts_.clear();
   interruption_time_ = streams_.get_time();
   search_start_time_.reset();
-  streams_.handle_stream_end(*this, /*has_requests=*/std::exchange(request_count_, 0) > 0, lost_node);
+  streams_.handle_stream_end(*this, /*has_requests=*/std::exchange(request_count_, 0) > 0,
+                             lost_node);
 }
 
 std::optional<Duration> ShardStream::get_update_delay() const {

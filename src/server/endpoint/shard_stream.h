@@ -18,8 +18,8 @@ class EndpointStreams;
 // Identifies an EndpointChannel among those of its worker.
 using ChannelIndex = std::uint32_t;
 
-// This is a hash of the name of the relay or primary whose stop has ended a stream, or 0. One failure
-// stops only one node, however many streams it interrupts.
+// This is a hash of the name of the relay or primary whose stop has ended a stream, or 0. One
+// failure stops only one node, however many streams it interrupts.
 using LostNode = std::uint16_t;
 
 // Keeps one EndpointStream to its shard active. It replaces that stream when it ends, when its

@@ -40,12 +40,9 @@ bool is_blocking_pop(const Request& request) {
 
 // Any other error is the result of executing the request, and the model must give it too.
 Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservations) {
-  constexpr std::array kRefusals{"MOVED ",
-                                 "CLUSTERDOWN ",
-"UNAVAILABLE ",
-                                 "LOADING ",
-                                 "EXECABORT ",
-                                 "disks of the log nodes are full",
+  constexpr std::array kRefusals{"MOVED ",           "CLUSTERDOWN ",
+                                 "UNAVAILABLE ",     "LOADING ",
+                                 "EXECABORT ",       "disks of the log nodes are full",
                                  "its writes undone"};
   constexpr std::array kReservationRefusals{"disks of the log nodes have no room",
                                             "would exceed 'maxmemory'",
