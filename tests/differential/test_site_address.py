@@ -1,12 +1,13 @@
-"""Random commands get Valkey's replies through a gateway or an endpoint, during handovers."""
+"""Random commands get Valkey's replies through a gateway or an endpoint."""
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from differential.comparison import Comparison, connect_to_server
-from differential.generator import CommandGenerator
-from harness import LocalCluster, ValkeyCluster
+from differential.generator import KEY_PREFIX, CommandGenerator
+from harness import ENDPOINT_KINDS, LocalCluster, ValkeyCluster, compute_slot
 from harness.client_sites import find_gateway
 
 
@@ -28,3 +29,30 @@ def test_site_address_agrees_across_handovers(
         while not run.done():
             cluster.run_cluster("failover", "--shard", 0)
         run.result()
+
+
+@pytest.mark.parametrize("kind", ENDPOINT_KINDS)
+@pytest.mark.parametrize(
+    "seed", [0, *(pytest.param(seed, marks=pytest.mark.soak) for seed in range(1, 5))]
+)
+def test_endpoint_of_a_node_without_the_shard_agrees(
+    start_cluster: Callable[..., LocalCluster], valkey: ValkeyCluster, kind: str, seed: int
+) -> None:
+    """The commands without keys cover three shards, and the node has at most one of them."""
+    cluster = start_cluster(
+        shard_count=3, worker_count=1, site_delay_ms=0, up_arguments=["--data-nodes", 3]
+    )
+    slot = compute_slot(KEY_PREFIX)
+    (shard,) = (
+        shard
+        for shard in cluster.get_status()["shards"]
+        if any(first <= slot <= last for first, last in shard["slots"])
+    )
+    holders = {copy["node"] for copy in (shard["primary"], *shard["replicas"])}
+    node_name = min({"data-b1", "data-b2"} - holders)
+    protocol = 2 + (seed + ENDPOINT_KINDS.index(kind)) % 2
+    with (
+        connect_to_server(cluster.get_node_endpoint(node_name, kind), protocol) as endpoint,
+        connect_to_server(valkey.address, protocol) as reference,
+    ):
+        Comparison(endpoint, reference).run_commands(CommandGenerator(seed=50 + seed), 1000)

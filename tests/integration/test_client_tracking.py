@@ -24,7 +24,7 @@ def find_gateway_address(cluster):
     return find_gateway(cluster, "b" if primary_site == "a" else "a")
 
 
-@pytest.fixture(params=["valkey", "primary", "gateway"])
+@pytest.fixture(params=["valkey", "primary", "gateway", "standalone"])
 def address(request):
     if request.param == "valkey":
         return request.getfixturevalue("valkey").address
@@ -340,7 +340,7 @@ def test_redis_py_refuses_to_cache(cluster):
     assert b"client-side caching is supported by Redis 7.4 or later" in result.stderr
 
 
-@pytest.mark.parametrize("address", ["primary", "gateway"], indirect=True)
+@pytest.mark.parametrize("address", ["primary", "gateway", "cluster"], indirect=True)
 def test_own_write_of_an_unlisted_key_is_invalidated_before_its_reply(address):
     write = "redis.call('SET', '{a}key', 1)"
     other_keys = [f"{{a}}{index}" for index in range(20_000)]
