@@ -3,7 +3,8 @@
 import subprocess
 import urllib.request
 
-from harness import PortRange, find_tool, wait_until
+from harness import Connection, PortRange, find_tool, wait_until
+from harness.keyspace import add_keys
 from harness.peers import HAS_CURRENT_PEERS, REFERENCE_NAME
 from harness.resp import is_listening
 
@@ -43,18 +44,31 @@ def test_valkey_benchmark_runs(shared_cluster):
     assert last_test_name in run_tool(f"{REFERENCE_NAME}-benchmark", "-q", *arguments)
 
 
-def test_redis_exporter_scrapes_primary(shared_cluster):
+def scrape_exporter(address):
     with PortRange() as ports:
         listen_address = f"127.0.0.1:{ports.base_port}"
         command = [find_tool("prometheus-redis-exporter"), "-web.listen-address", listen_address]
-        with subprocess.Popen([*command, "-redis.addr", shared_cluster.address]) as exporter:
+        with subprocess.Popen([*command, "-redis.addr", address]) as exporter:
             try:
                 wait_until(lambda: is_listening(listen_address), "redis_exporter listens")
                 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
                 with opener.open(f"http://{listen_address}/metrics", timeout=30) as response:
-                    metrics = response.read().decode().splitlines()
+                    return response.read().decode().splitlines()
             finally:
                 exporter.kill()
+
+
+def test_redis_exporter_scrapes_the_cluster_through_an_endpoint(shared_cluster):
+    address = shared_cluster.get_endpoints("standalone")[0]
+    with Connection(address) as connection:
+        connection.execute("FLUSHALL")
+        add_keys(connection, 30)
+    expected_lines = {"redis_up 1", 'redis_db_keys{db="db0"} 30'}
+    wait_until(lambda: expected_lines <= set(scrape_exporter(address)), "the exporter has all keys")
+
+
+def test_redis_exporter_scrapes_primary(shared_cluster):
+    metrics = scrape_exporter(shared_cluster.address)
     assert "redis_up 1" in metrics
     assert "redis_cluster_slots_assigned 16384" in metrics
     assert any(line.startswith("redis_memory_used_bytes ") for line in metrics)

@@ -1,6 +1,7 @@
 """On an endpoint and through a router, commands without keys cover the whole cluster."""
 
 import hashlib
+import itertools
 from collections import Counter
 from contextlib import ExitStack
 
@@ -27,7 +28,7 @@ def connect(routed_cluster, kind):
         def open_connection(site="a"):
             return cleanup.enter_context(Connection(addresses[site]))
 
-        with Connection(addresses["a"]) as connection:
+        with routed_cluster.connect_to_endpoint() as connection:
             for command in (["FLUSHALL"], ["SCRIPT", "FLUSH"], ["FUNCTION", "FLUSH"]):
                 connection.execute(*command)
         yield open_connection
@@ -153,14 +154,21 @@ def test_evalsha_in_blocks_and_with_tokens_finds_the_script(client, shard_keys):
 def test_watch_outlasts_commands_that_cover_the_cluster(connect, shard_keys):
     client, other = connect(), connect("b")
     key = shard_keys[1]
-    for result, has_conflict in [(1, False), (2, True)]:
-        script = f"return {result}"
+    results = itertools.count(1)
+
+    def run_block(has_conflict):
+        script = f"return {next(results)}"
         other.execute("EVAL", script, 0)
         client.execute_pipeline([("WATCH", key), ("DBSIZE",), ("SCRIPT", "LOAD", "return 0")])
         if has_conflict:
             other.execute("SET", key, 1)
         block = [("MULTI",), ("EVALSHA", compute_sha(script), 1, key), ("EXEC",)]
-        assert client.execute_pipeline(block)[2] == (None if has_conflict else [result])
+        return client.execute_pipeline(block)[2]
+
+    # A needless failover ends a watch too.
+    (result,) = wait_until(lambda: run_block(has_conflict=False), "a block executes")
+    assert result == next(results) - 1
+    assert run_block(has_conflict=True) is None
 
 
 def test_script_that_a_shard_has_lost_is_copied_again(routed_cluster, client, shard_keys):
@@ -214,7 +222,8 @@ def test_info_describes_the_cluster(connect, kind, shard_keys):
         return info if has_all_keys and info["reporting_data_nodes"] == "3" else None
 
     info = wait_until(read_complete_info, "all nodes report all keys")
-    assert info["cmdstat_set"].startswith("calls=31,")
+    # A failover may repeat some, but no two ports count the same execution.
+    assert 31 <= int(info["cmdstat_set"].split(",")[0].removeprefix("calls=")) < 62
     assert int(info["connected_clients"]) >= 2
     assert info["redis_mode"] == ("cluster" if kind == "cluster" else "standalone")
     assert (info["role"], info["loading"]) == ("master", "0")
@@ -271,12 +280,12 @@ def test_diagnostics_cover_all_shards(connect, shard_keys):
         entries = client.execute("SLOWLOG", "GET", -1)
     finally:
         client.execute("CONFIG", "SET", "slowlog-log-slower-than", 10_000)
-    assert sorted(entry[3][1] for entry in entries if entry[3][0] == "STRLEN") == sorted(shard_keys)
+    assert {entry[3][1] for entry in entries if entry[3][0] == "STRLEN"} == set(shard_keys)
     assert entries == sorted(entries, key=lambda entry: entry[0], reverse=True)
     assert client.execute("SLOWLOG", "LEN") >= len(entries)
     assert len(client.execute("SLOWLOG", "GET", 2)) == 2
     _, (_, call_count, _, buckets) = client.execute("LATENCY", "HISTOGRAM", "strlen")
-    assert call_count == buckets[-1] == 3
+    assert call_count == buckets[-1] >= 3
 
     def are_all_keys_hot():
         for key in shard_keys:

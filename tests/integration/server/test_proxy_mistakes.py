@@ -17,13 +17,13 @@ def address(request, routed_cluster):
 
 
 @pytest.fixture
-def connect(address):
+def connect(routed_cluster, address):
     with ExitStack() as cleanup:
 
         def open_connection():
             return cleanup.enter_context(Connection(address))
 
-        open_connection().execute("FLUSHALL")
+        cleanup.enter_context(routed_cluster.connect_to_endpoint()).execute("FLUSHALL")
         yield open_connection
 
 
