@@ -207,7 +207,7 @@ inline time_out_in_endpoint() {
 #define PRECEDES(earlier) \
   (earlier >= request || !CONTAINS(ORDERED_WITH(request), earlier) || \
    CONTAINS(E.acknowledged, earlier) || IS_STORED(earlier) || \
-   CONTAINS(E.sent[shard] & SAME_SLOT(request), earlier))
+   CONTAINS(E.sent[shard], earlier))
 #define IS_UNANSWERED \
   (CONTAINS(E.received & ~E.acknowledged, request) && E.outcomes[request] == PENDING)
 #define IS_UNSENT (IS_UNANSWERED && !CONTAINS(E.sent[0] | E.sent[1], request))
@@ -280,7 +280,7 @@ inline log_fence() {
 #elif defined(BUG_ORDER_ACROSS_CLIENTS)
 #define LATER_REQUESTS (REQUESTS_OF_SLOT(SLOT_OF(request)) & ~BEFORE(request))
 #else
-#define LATER_REQUESTS (SAME_SLOT(request) & ~BEFORE(request))
+#define LATER_REQUESTS (ORDERED_WITH(request) & ~BEFORE(request))
 #endif
 
 /* `result` is what executing the request would give. */
@@ -296,10 +296,9 @@ inline execute_request(result, can_carry) {
      L.receipts = L.receipts | BIT(request);
      L.highest_stamp = MAX(L.highest_stamp, request + 1);
 #ifndef BUG_CARRY_NO_REPLY
-     L.carried = L.carried | (can_carry -> P.unlogged & SAME_SLOT(request) : 0)
+     L.carried = L.carried | (can_carry -> P.unlogged & ORDERED_WITH(request) : 0)
 #endif
-  :: result == UNLOGGED -> P.unlogged = P.unlogged | BIT(request)
-  :: else
+  :: else -> P.unlogged = P.unlogged | BIT(request)
   fi
 }
 
@@ -398,6 +397,12 @@ inline expire_entry() {
 #define T logs[1 - shard]
 #define FLOOR_OF(log, slot) (log.fence == 0 -> log.horizon : log.floors[slot])
 
+#ifdef TOTAL_ORDER
+#define MOVED_RECEIPTS ALL
+#else
+#define MOVED_RECEIPTS request_set
+#endif
+
 /* The source freezes the slot and commits. Its last transfer has the slot's receipts. */
 inline move_slot(slot) {
   move_count++;
@@ -415,8 +420,8 @@ inline move_slot(slot) {
   T.abandoned = MAX(T.abandoned, L.abandoned);
   T.highest_stamp = MAX(T.highest_stamp, L.highest_stamp);
 #ifndef BUG_MOVE_WITHOUT_RECEIPTS
-  T.receipts = T.receipts | (L.receipts & request_set);
-  T.carried = T.carried | (L.carried & request_set);
+  T.receipts = T.receipts | (L.receipts & MOVED_RECEIPTS);
+  T.carried = T.carried | (L.carried & MOVED_RECEIPTS);
 #endif
   T.applied = T.applied | (L.applied & request_set);
   T.slots = T.slots | BIT(slot);
@@ -429,6 +434,14 @@ inline move_slot(slot) {
 /* Only the requests of one client keep their order on a stream. */
 #define CAN_HANDLE \
   (P.state != FENCING && (P.in_flight & SAME_CLIENT(request) & BEFORE(request + 1)) == BIT(request))
+/* A reply that is carried after its slot has moved would not reach the new owner. */
+#ifdef BUG_CARRY_REPLY_OF_MOVED_SLOT
+#define CAN_CARRY true
+#else
+#define CAN_CARRY \
+  ((P.unlogged & ORDERED_WITH(request) & ~E.acknowledged & \
+    (CONTAINS(L.slots, 1 - SLOT_OF(request)) -> 0 : ~SAME_SLOT(request))) == 0)
+#endif
 #ifdef BUG_ACKNOWLEDGE_WITHOUT_FENCE
 #define CAN_ACKNOWLEDGE (path % ATTEMPTS < E.attempt_count && P.state != CLOSED)
 #else
@@ -501,7 +514,7 @@ active proctype run_system() {
              }
           :: select(request : 0 .. REQUESTS - 1);
              if
-             :: d_step { CAN_HANDLE -> handle_request(LOGGED, true) }
+             :: d_step { CAN_HANDLE && CAN_CARRY -> handle_request(LOGGED, true) }
              :: d_step { CAN_HANDLE -> handle_request(UNLOGGED, true) }
 #ifdef DENIALS
              :: d_step { CAN_HANDLE -> handle_request(REFUSED, true) }

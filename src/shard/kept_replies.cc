@@ -31,7 +31,6 @@ void KeptReplies::keep_reply(const RequestIdentity& request, std::string_view re
                                                   first_offset_ + bytes_.size());
   entry.header.outcome = outcome;
   bytes_.get_tail().append(reply);
-  if (request.spans_slots) last_spanning_sequence_ = sequence;
   if (entries_.size() > buckets_.size()) [[unlikely]] {
     buckets_.assign(std::max(kMinBucketCount, 2 * buckets_.size()), 0);
     for (Sequence earlier = first_sequence_; earlier < sequence; ++earlier) link_entry(earlier);
@@ -42,16 +41,16 @@ void KeptReplies::keep_reply(const RequestIdentity& request, std::string_view re
   }
 }
 
-KeptReplies::Sequence& KeptReplies::get_bucket(ClientId client_id, Slot slot) {
+KeptReplies::Sequence& KeptReplies::get_bucket(ClientId client_id, Slot slot, bool spans_slots) {
   constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
-  const std::uint64_t hash = ((client_id * kSlotCount) + slot) * kGoldenRatio;
+  const std::uint64_t hash = ((client_id * kSlotCount) + (spans_slots ? 0 : slot)) * kGoldenRatio;
   return buckets_[hash >> std::countl_zero(buckets_.size() - 1)];
 }
 
 void KeptReplies::link_entry(Sequence sequence) {
   Entry& entry = get_entry(sequence);
-  entry.previous_in_bucket =
-      std::exchange(get_bucket(entry.header.client_id, entry.header.slot), sequence);
+  entry.previous_in_bucket = std::exchange(
+      get_bucket(entry.header.client_id, entry.header.slot, entry.header.spans_slots), sequence);
 }
 
 void KeptReplies::remove_oldest(std::size_t entry_count) {
@@ -91,25 +90,20 @@ void KeptReplies::select_entries(const RequestIdentity& request,
                                  const Acknowledgement& acknowledgement) {
   selection_.clear();
   if (entries_.empty()) return;
-  const bool uses_chain = !request.spans_slots && last_spanning_sequence_ < first_sequence_;
-  Sequence sequence =
-      uses_chain ? get_bucket(request.client_id, request.slot) : get_end_sequence() - 1;
+  Sequence sequence = get_bucket(request.client_id, request.slot, request.spans_slots);
   while (sequence >= first_sequence_) {
     Entry& entry = get_entry(sequence);
-    sequence = uses_chain ? entry.previous_in_bucket : sequence - 1;
+    sequence = entry.previous_in_bucket;
     const ReplyHeader& header = entry.header;
     if (!header.is_ordered_with(request) || header.stamp >= request.stamp) continue;
     // The earlier entries of a chain are then acknowledged or carried too.
-    if (header.stamp < request.client_end_stamp || header.is_carried) {
-      if (uses_chain) return;
-    } else if (!is_acknowledged(acknowledgement, header.stamp)) {
-      selection_.push_back(&entry);
-    }
+    if (header.stamp < request.client_end_stamp || header.is_carried) return;
+    if (!is_acknowledged(acknowledgement, header.stamp)) selection_.push_back(&entry);
   }
 }
 
 bool KeptReplies::can_carry(const RequestIdentity& request, const Acknowledgement& acknowledgement,
-                            std::size_t max_bytes) {
+                            std::size_t max_bytes, const SlotSet& served_slots) {
   if (const auto evicted = evicted_stamps_.find(request.client_id);
       evicted != evicted_stamps_.end() && evicted->second >= request.client_end_stamp &&
       evicted->second < request.stamp && !is_acknowledged(acknowledgement, evicted->second)) {
@@ -119,6 +113,7 @@ bool KeptReplies::can_carry(const RequestIdentity& request, const Acknowledgemen
   std::size_t byte_count = 0;
   for (const Entry* entry : selection_) {
     if (entry->header.reply_bytes == 0) return false;
+    if (entry->header.slot != request.slot && !served_slots[entry->header.slot]) return false;
     byte_count += kMaxEncodedReplyHeaderBytes + entry->header.reply_bytes;
   }
   return byte_count <= max_bytes;

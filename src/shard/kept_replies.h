@@ -23,8 +23,9 @@ class KeptReplies {
   void drop_acknowledged(const Acknowledgement& acknowledgement);
 
   // Returns whether all replies that the receipt of `request` needs are here, within `max_bytes`.
+  // The reply of a slot outside `served_slots` would not reach that slot's next owner.
   bool can_carry(const RequestIdentity& request, const Acknowledgement& acknowledgement,
-                 std::size_t max_bytes);
+                 std::size_t max_bytes, const SlotSet& served_slots);
   // Appends those that are here in the format of a receipt, and advances `last_stamp`.
   void carry_replies(const RequestIdentity& request, const Acknowledgement& acknowledgement,
                      Stamp& last_stamp, std::string& output);
@@ -43,7 +44,8 @@ class KeptReplies {
 
   Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
   Sequence get_end_sequence() const { return first_sequence_ + entries_.size(); }
-  Sequence& get_bucket(ClientId client_id, Slot slot);
+  // A client's requests that span slots share one chain.
+  Sequence& get_bucket(ClientId client_id, Slot slot, bool spans_slots);
   void link_entry(Sequence sequence);
   void remove_oldest(std::size_t entry_count);
   void evict_oldest();
@@ -56,7 +58,6 @@ class KeptReplies {
   std::uint64_t first_offset_ = 0;
   // Each chain descends, and ends below `first_sequence_`, so a removal need not unlink anything.
   std::vector<Sequence> buckets_;
-  Sequence last_spanning_sequence_ = 0;
   // This has the highest stamp of each client's replies that were dropped before they were
   // acknowledged or carried.
   absl::flat_hash_map<ClientId, Stamp> evicted_stamps_;

@@ -55,6 +55,7 @@ struct RequestIdentity {
   // names the same slot. Requests for different slots may share a stamp.
   Slot slot = 0;
   // The request is ordered with its client's requests for all slots, and not only for `slot`.
+  // A receipt carries only replies with the same value, so the others must be acknowledged first.
   bool spans_slots = false;
   // Some path may have sent the request before, also one of an earlier generation.
   bool is_resend = false;

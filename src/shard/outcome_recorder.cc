@@ -112,7 +112,10 @@ Decision OutcomeRecorder::check_request(const RequestIdentity& request, bool may
   const std::size_t max_bytes = state.keeper.is_space_short(*state.origin)
                                     ? kMaxReplyBytesWithShortSpace
                                     : kMaxCarriedBytes.get();
-  if (state.kept_replies.can_carry(request, state.get_acknowledgement(), max_bytes)) return {};
+  if (state.kept_replies.can_carry(request, state.get_acknowledgement(), max_bytes,
+                                   state.shard.get_slot_ownership().get_served_slots())) {
+    return {};
+  }
   reach_injection_point("shard_acknowledgement_awaited");
   return {Verdict::kAwaitAcknowledgement};
 }

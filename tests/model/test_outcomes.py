@@ -23,6 +23,7 @@ PIPELINED_EXPIRY = format_definitions(generations=1, attempts=2, moves=1, expiri
 TWO_MOVES = format_definitions(requests=1, generations=1, attempts=3, moves=2, timeouts=1)
 EXPIRY = format_definitions(requests=1, moves=1, expiries=1)
 REFUSALS = format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", timeouts=1)
+TOTAL_ORDER_MOVES = format_definitions("TOTAL_ORDER", moves=2)
 FOUR_PATHS = format_definitions(requests=1, attempts=2, timeouts=1)
 DEFINITIONS_BY_BUG = {
     "BUG_ACCEPT_OLDER_PATH": TWO_CLIENTS,
@@ -44,6 +45,7 @@ DEFINITIONS_BY_BUG = {
     "BUG_EXECUTE_BEFORE_LOGGED_REQUEST": REFUSALS,
     "BUG_REFUSE_RESEND_IN_ENDPOINT": REFUSALS,
     "BUG_SEND_BEHIND_UNSTORED_REPLY": REFUSALS,
+    "BUG_CARRY_REPLY_OF_MOVED_SLOT": TOTAL_ORDER_MOVES,
     "BUG_ACKNOWLEDGE_WITHOUT_FENCE": FOUR_PATHS,
     "BUG_TIME_OUT_IN_SAME_GENERATION": FOUR_PATHS,
 }

@@ -142,15 +142,11 @@ bool EndpointChannel::accepts_request(const CommandSpec& spec) {
           (!client_.get_command_queue().has_several_slots || has_single_shard()));
 }
 
-// Reads on different shards would not take effect in order. A receipt carries no reply of another
-// slot, so after a failure such a request would execute again behind the write.
-bool EndpointChannel::may_join_requests(Slot slot, bool is_plain_read) const {
-  if (!has_total_order_ || requests_.empty() || reach_injection_point("bug_ignore_total_order"))
-    return true;
-  const Request& last_request = requests_[requests_.size() - 1];
-  return (has_only_one_slot_ && slot == last_request.slot) ||
-         (has_only_plain_reads_ && is_plain_read &&
-          last_request.stream == &streams_.get_stream(slot));
+// Not even reads on different shards would take effect in order.
+bool EndpointChannel::may_join_requests(Slot slot) const {
+  return !has_total_order_ || requests_.empty() ||
+         &streams_.get_stream(requests_[0].slot) == &streams_.get_stream(slot) ||
+         reach_injection_point("bug_ignore_total_order");
 }
 
 Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
@@ -173,11 +169,8 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
     client_.get_watches().invalidate();
     return client_.refuse_request(make_rejection(kCrossSlotError));
   }
-  Request* const request =
-      try_add_client_request(slot, spec.flags,
-                             {.is_plain_read = (has_total_order_ && is_repeatable_read(spec)),
-                              .is_exclusive = blocks,
-                              .has_several_slots = has_several_slots});
+  Request* const request = try_add_client_request(
+      slot, spec.flags, {.is_exclusive = blocks, .has_several_slots = has_several_slots});
   if (request == nullptr) return client_.postpone_request();
   if (requests_.size() == 1 && client_.get_input().get_size() == client_request.bytes.size() &&
       is_repeatable_read(spec)) {
@@ -241,16 +234,13 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
 
 [[gnu::always_inline]] inline EndpointChannel::Request* EndpointChannel::try_add_client_request(
     Slot slot, std::uint32_t command_flags, Ordering ordering) {
-  const bool is_exclusive = ordering.is_exclusive || ordering.has_several_slots;
-  if (is_exclusive ? !requests_.empty() : !may_join_requests(slot, ordering.is_plain_read))
-    return nullptr;
-  if (has_total_order_) {
-    has_only_plain_reads_ = ordering.is_plain_read && (requests_.empty() || has_only_plain_reads_);
-    has_only_one_slot_ = requests_.empty() || (has_only_one_slot_ && slot == requests_[0].slot);
-  }
+  const bool is_exclusive =
+      ordering.is_exclusive || (ordering.has_several_slots && !has_total_order_);
+  if (is_exclusive ? !requests_.empty() : !may_join_requests(slot)) return nullptr;
   Request& request = add_request(slot, (command_flags & kWriteFlags) != 0);
   request.is_exclusive = is_exclusive;
   if ((requests_[0].flags & kIsSingleRead) != 0) request.flags |= kFollowsSingleRead;
+  if (has_total_order_) request.flags |= kHasTotalOrder;
   if (ordering.has_several_slots) request.flags |= kHasSeveralSlots;
   if (client_.follows_failed_write()) [[unlikely]] {
     request.flags |= kFollowsFailedWrite;
@@ -267,7 +257,7 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
 
 [[gnu::always_inline]] inline EndpointChannel::Request& EndpointChannel::add_request(
     Slot slot, bool may_write) {
-  if (!is_linked()) streams_.activate_channel(*this);
+  if (!is_active) streams_.activate_channel(*this);
   if (!is_context_current_) [[unlikely]] {
     update_context();
   }
@@ -352,7 +342,7 @@ void EndpointChannel::send_requests() {
        unsent_sequence_ < get_next_sequence(); ++unsent_sequence_) {
     Request& request = requests_[unsent_sequence_ - first_sequence_];
     if (request.state != State::kUnsent) continue;
-    // A move may have separated reads that were on one shard.
+    // A move may have separated requests that were on one shard.
     const bool is_separated = has_total_order_ && unsent_sequence_ > first_sequence_ &&
                               !request.is_internal && requests_[0].state == State::kSent &&
                               requests_[0].stream != &streams_.get_stream(request.slot);
@@ -453,8 +443,9 @@ bool EndpointChannel::prepare_unusual_request(Request& request, SequenceNumber s
 }
 
 UnstoredReplies::Entry EndpointChannel::describe_reply(const Request& request,
-                                                       std::uint64_t attempt) {
-  const bool is_for_all_slots = (request.flags & kHasSeveralSlots) != 0 || request.is_internal;
+                                                       std::uint64_t attempt) const {
+  const bool is_for_all_slots =
+      ((request.flags & kHasSeveralSlots) != 0 && !has_total_order_) || request.is_internal;
   return {request.stamp, attempt, is_for_all_slots ? std::nullopt : std::optional(request.slot)};
 }
 
@@ -587,6 +578,7 @@ void EndpointChannel::unblock(std::optional<Failure> failure) {
 }
 
 void EndpointChannel::send_unblock() {
+  streams_.activate_channel(*this);
   blocking_.is_blocked_on_stream = false;
   progress_time_ = streams_.get_time();
   requests_[0].stream->find_stream()->unblock_request(

@@ -105,6 +105,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void handle_script_reads(const ShardStream& stream, RequestTag tag, const ScriptReads& reads);
   void handle_stamp_floor(shard::Stamp floor);
   void handle_stream_end(const ShardStream& stream, LostNode lost_node);
+  bool only_waits_for_key() const { return blocking_.is_blocked_on_stream; }
   // Applies the timeout, and sends the replies that have waited for later ones.
   void handle_tick();
   // Adds the unanswered requests to `pending_stamps` if the oldest has arrived before `time`, and
@@ -147,7 +148,6 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   };
 
   struct Ordering {
-    bool is_plain_read = false;
     bool is_exclusive = false;
     bool has_several_slots = false;
   };
@@ -211,7 +211,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
 
   Dispatch submit_block();
   // Returns whether the endpoint's order lets a request join the unanswered ones.
-  bool may_join_requests(Slot slot, bool is_plain_read) const;
+  bool may_join_requests(Slot slot) const;
   // The first returns null if the request must wait in the input. Otherwise the caller of either
   // appends to `request_bytes_`, and calls finish_submission().
   Request* try_add_client_request(Slot slot, std::uint32_t command_flags, Ordering ordering);
@@ -231,7 +231,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void continue_first_request();
   void return_credit();
   void request_acknowledgement();
-  static UnstoredReplies::Entry describe_reply(const Request& request, std::uint64_t attempt);
+  UnstoredReplies::Entry describe_reply(const Request& request, std::uint64_t attempt) const;
   bool is_watching() const;
   void prepare_watch(Request& request, SequenceNumber sequence, ShardStream& stream);
   void drop_sent_watch();
@@ -272,9 +272,6 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   bool is_context_current_ = false;
   bool is_output_full_ = false;
   bool has_delayed_output_ = false;  // The connection has not been woken for a reply.
-  // These two describe the unanswered requests under the total order.
-  bool has_only_plain_reads_ = true;
-  bool has_only_one_slot_ = true;
   bool has_watch_of_several_slots_ = false;
   std::optional<Slot> watched_slot_;  // It is outdated if the connection has no watches.
   Blocking blocking_;

@@ -40,7 +40,7 @@ bool EndpointChannel::handle_reply(ShardStream& stream, const StreamReply& reply
   stream.end_request(context_index_, request.stamp);
   request.stream = nullptr;
   request.state = State::kAnswered;
-  if (routing_ && !reply.has_record && !request.is_internal) {
+  if (routing_ && !reply.has_record) {
     // No receipt may carry the reply of a probe, which is not that of its pop.
     const std::uint64_t attempt = blocking_.is_probe ? 0 : request.attempt;
     routing_->unstored_replies.add_reply(describe_reply(request, attempt),

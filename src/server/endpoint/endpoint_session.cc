@@ -20,7 +20,7 @@ shard::RequestIdentity get_identity(const RelayedRequest& request) {
           .client_id = request.client_id,
           .client_end_stamp = request.client_end_stamp,
           .slot = request.slot,
-          .spans_slots = (request.flags & kHasSeveralSlots) != 0,
+          .spans_slots = (request.flags & (kHasSeveralSlots | kHasTotalOrder)) != 0,
           .is_resend = (request.flags & (kIsResend | kIsInternalRead)) == kIsResend};
 }
 

@@ -13,9 +13,19 @@ constexpr Duration kMaxTimeStep = 60ms;
 constexpr Duration kSlotHoldDuration = 50ms;
 // The acknowledgement lists the requests of a channel that has waited this long, and passes them.
 constexpr Duration kMaxAcknowledgementDelay = 100ms;
+constexpr Duration kBlockedTickInterval = 500ms;
 
 EndpointChannel& get_channel(ActiveChannelHook& hook) {
   return static_cast<EndpointChannel&>(hook);
+}
+
+// The first `sorted_count` of `stamps` ascend. Afterwards, all do.
+void merge_new_stamps(std::vector<shard::Stamp>& stamps, std::size_t sorted_count) {
+  const auto middle = stamps.begin() + static_cast<std::ptrdiff_t>(sorted_count);
+  if (middle == stamps.end()) return;
+  std::sort(middle, stamps.end());
+  std::inplace_merge(stamps.begin(), middle, stamps.end());
+  stamps.erase(std::unique(stamps.begin(), stamps.end()), stamps.end());
 }
 
 }  // namespace
@@ -48,10 +58,12 @@ void EndpointStreams::remove_channel(ChannelIndex index, SequenceNumber next_seq
 }
 
 void EndpointStreams::activate_channel(ActiveChannelHook& channel) {
+  if (std::exchange(channel.is_active, true)) return;
+  channel.unlink();
   active_channels_.push_back(channel);
   if (update_delay_ && *update_delay_ <= kTickInterval) return;
-  has_had_request_ = true;
-  schedule_update();
+  advance_time();
+  schedule_update_after(std::exchange(has_had_request_, true) ? kTickInterval : Duration::zero());
 }
 
 void EndpointStreams::wake_waiter(ChannelIndex index) const {
@@ -81,8 +93,12 @@ void EndpointStreams::advance_time() {
 void EndpointStreams::schedule_update() {
   if (!has_had_request_ || update_delay_ == Duration::zero()) return;
   advance_time();
-  update_delay_ = Duration::zero();
-  host_.schedule_update_at(clock_time_);
+  schedule_update_after(Duration::zero());
+}
+
+void EndpointStreams::schedule_update_after(Duration delay) {
+  update_delay_ = delay;
+  host_.schedule_update_at(clock_time_ + delay);
 }
 
 void EndpointStreams::update_streams() {
@@ -91,14 +107,12 @@ void EndpointStreams::update_streams() {
   release_held_slots();
   if (time_ - tick_time_ >= kTickInterval) run_tick();
   for (const std::unique_ptr<ShardStream>& stream : streams_) stream->update_relays();
-  Duration delay = active_channels_.empty() && held_slots_.empty()
+  Duration delay = active_channels_.empty() && blocked_channels_.empty() && held_slots_.empty()
                        ? Duration::max()
                        : tick_time_ + kTickInterval - time_;
   for (const std::unique_ptr<ShardStream>& stream : streams_)
     delay = std::min(delay, stream->get_update_delay().value_or(delay));
-  if (delay == Duration::max()) return update_delay_.reset();
-  update_delay_ = delay;
-  host_.schedule_update_at(clock_time_ + delay);
+  delay == Duration::max() ? update_delay_.reset() : schedule_update_after(delay);
 }
 
 void EndpointStreams::run_tick() {
@@ -107,17 +121,31 @@ void EndpointStreams::run_tick() {
   std::vector<shard::Stamp>& pending_stamps = acknowledgement.pending_stamps;
   pending_stamps.clear();
   shard::Stamp end_stamp = stamps_.get_end_stamp();
+  if (time_ - blocked_tick_time_ >= kBlockedTickInterval || blocked_channels_.empty()) {
+    blocked_tick_time_ = time_;
+    blocked_stamps_.clear();
+    active_channels_.splice(active_channels_.end(), blocked_channels_);
+  }
+  const std::size_t previous_count = blocked_stamps_.size();
   for (auto next = active_channels_.begin(); next != active_channels_.end();) {
     EndpointChannel& channel = get_channel(*next++);
+    channel.is_active = true;
     channel.handle_tick();
-    if (!channel.has_unanswered_request()) {
-      channel.unlink();
-    } else if (!channel.is_routed()) {
-      channel.report_pending_stamps(time_ - kMaxAcknowledgementDelay, end_stamp, pending_stamps);
+    if (channel.has_unanswered_request() && !channel.only_waits_for_key()) {
+      if (!channel.is_routed())
+        channel.report_pending_stamps(time_ - kMaxAcknowledgementDelay, end_stamp, pending_stamps);
+      continue;
     }
+    channel.is_active = false;
+    channel.unlink();
+    if (!channel.has_unanswered_request()) continue;
+    blocked_channels_.push_back(channel);
+    if (!channel.is_routed()) blocked_stamps_.push_back(*channel.find_first_unanswered_stamp());
   }
-  std::erase_if(pending_stamps, [end_stamp](shard::Stamp stamp) { return stamp >= end_stamp; });
-  std::ranges::sort(pending_stamps);
+  merge_new_stamps(blocked_stamps_, previous_count);
+  pending_stamps.insert(pending_stamps.begin(), blocked_stamps_.begin(), blocked_stamps_.end());
+  merge_new_stamps(pending_stamps, blocked_stamps_.size());
+  pending_stamps.erase(std::ranges::lower_bound(pending_stamps, end_stamp), pending_stamps.end());
   acknowledgement.end_stamp = end_stamp;
   for (const std::unique_ptr<ShardStream>& stream : streams_) stream->send_acknowledgements();
 }
@@ -132,8 +160,11 @@ void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests,
                                         LostNode lost_node) {
   ++ended_stream_count_;
   if (!has_requests) return;
-  for (ActiveChannelHook& hook : active_channels_)
+  active_channels_.splice(active_channels_.end(), blocked_channels_);
+  for (ActiveChannelHook& hook : active_channels_) {
+    hook.is_active = true;
     get_channel(hook).handle_stream_end(stream, lost_node);
+  }
 }
 
 // --- Slots ---

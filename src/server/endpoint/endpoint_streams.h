@@ -19,6 +19,7 @@ class EndpointChannel;
 // A channel is listed while it has unanswered requests, and until the next tick.
 struct ActiveChannelHook
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  bool is_active = false;  // It is listed, but not among the blocked channels.
 };
 
 struct EndpointStatistics {
@@ -75,7 +76,7 @@ class EndpointStreams {
   std::pair<ChannelIndex, SequenceNumber> add_channel(EndpointChannel& channel);
   void remove_channel(ChannelIndex index, SequenceNumber next_sequence);
   shard::ClientId allocate_client_id() { return ++last_client_id_; }
-  // Precedes the first request of a channel that is not listed.
+  // Makes each tick visit the channel. This must precede each request.
   void activate_channel(ActiveChannelHook& channel);
   // The result of a slot without a known owner never has an active stream. Each unanswered request
   // that has been sent is on the active stream of its slot.
@@ -109,6 +110,8 @@ class EndpointStreams {
 
  private:
   using StreamIndex = std::uint16_t;
+  using ChannelList =
+      boost::intrusive::list<ActiveChannelHook, boost::intrusive::constant_time_size<false>>;
 
   struct ChannelEntry {
     EndpointChannel* channel = nullptr;
@@ -124,6 +127,7 @@ class EndpointStreams {
   static constexpr StreamIndex kUnroutedIndex = 0;
 
   void advance_time();
+  void schedule_update_after(Duration delay);
   void run_tick();
   void update_routes(const control::Topology* previous);
   StreamIndex find_owner_index(const control::Topology& topology, Slot slot) const;
@@ -148,8 +152,12 @@ class EndpointStreams {
   bool has_single_shard_ = false;
   bool has_had_request_ = false;
   std::vector<ChannelIndex> free_indexes_;
-  boost::intrusive::list<ActiveChannelHook, boost::intrusive::constant_time_size<false>>
-      active_channels_;
+  ChannelList active_channels_;
+  // A blocked command has no timeout here, so few ticks visit these. Their stamps ascend, and may
+  // include some that have been answered since `blocked_tick_time_`.
+  ChannelList blocked_channels_;
+  std::vector<shard::Stamp> blocked_stamps_;
+  Duration blocked_tick_time_{};
   shard::ClientId last_client_id_ = 0;
   std::uint64_t ended_stream_count_ = 0;
   MonotonicTime clock_time_;  // This corresponds to `time_`.

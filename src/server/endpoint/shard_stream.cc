@@ -292,6 +292,7 @@ void ShardStream::activate_relay(Relay& relay) {
   received_count_ = stream_->get_received_count();
   silence_start_time_ = probe_time_ = streams_.get_time();
   search_start_time_.reset();
+  for (auto worse = relays_.rbegin(); worse->get() != &relay; ++worse) (*worse)->stream.reset();
   wake_waiters();
 }
 

@@ -67,6 +67,7 @@ enum RequestFlags : std::uint16_t {
   // write. The client's later requests need the second flag until it is answered.
   kIsSingleRead = 1 << 6,
   kFollowsSingleRead = 1 << 7,
+  kHasTotalOrder = 1 << 8,  // The client's requests are ordered across all slots.
 };
 
 // Precedes the RESP bytes of a request: one command, or MULTI, a block's commands and EXEC.

@@ -17,8 +17,8 @@ class UnstoredReplies {
  public:
   struct Entry {
     shard::Stamp stamp = 0;
-    std::uint64_t attempt = 0;  // It is 0 if no shard has made the reply.
-    std::optional<Slot> slot;   // Without it, the request is ordered with all slots.
+    std::uint64_t attempt = 0;  // It is 0 if no receipt can carry the reply.
+    std::optional<Slot> slot;   // Without it, the request is ordered with all others.
   };
 
   std::size_t get_count() const { return entries_.size(); }
@@ -26,6 +26,7 @@ class UnstoredReplies {
   // `ended_stream_count` is EndpointStreams::get_ended_stream_count().
   void add_reply(const Entry& entry, std::uint64_t ended_stream_count) {
     if (entries_.empty()) current_stream_count_ = ended_stream_count;
+    only_attempt_ = entries_.empty() || entry.attempt == only_attempt_ ? entry.attempt : 0;
     if (entry.attempt == 0 || !entry.slot) current_stream_count_.reset();
     entries_.push_back(entry);
   }
@@ -37,11 +38,14 @@ class UnstoredReplies {
   // Returns whether `write` must wait for an acknowledgement.
   bool delays_write(const Entry& write, bool has_total_order,
                     std::uint64_t ended_stream_count) const {
-    if (!has_total_order && write.slot && current_stream_count_ == ended_stream_count) return false;
+    if (write.slot && current_stream_count_ == ended_stream_count &&
+        (!has_total_order || only_attempt_ == write.attempt)) {
+      return false;
+    }
     return std::ranges::any_of(entries_, [&](const Entry& entry) {
       if (entry.stamp >= write.stamp) return false;
-      return entry.slot && entry.slot == write.slot ? entry.attempt != write.attempt
-                                                    : has_total_order || !entry.slot || !write.slot;
+      if (!entry.slot || !write.slot) return true;
+      return (has_total_order || entry.slot == write.slot) && entry.attempt != write.attempt;
     });
   }
 
@@ -49,6 +53,7 @@ class UnstoredReplies {
   std::vector<Entry> entries_;
   // While this many streams have ended, each entry is from the active stream of its slot.
   std::optional<std::uint64_t> current_stream_count_;
+  std::uint64_t only_attempt_ = 0;  // Unless this is 0, every entry has it.
 };
 
 }  // namespace keelkv::server

@@ -184,7 +184,7 @@ TEST_F(EndpointChannelTest, RequestsOfAStalledShardEndWithinTwoSeconds) {
   endpoint_.advance_time(1800ms);
   EXPECT_THAT(client_.take_replies(), ElementsAre("UNAVAILABLE", "UNAVAILABLE", "UNAVAILABLE"));
   endpoint_.leaderless_shards.clear();
-  client_.send_commands({});
+  endpoint_.advance_time(100ms);
   client_.send_commands({"INCR b"});
   EXPECT_THAT(list_requests(0), ElementsAre("INCR b"));
 }
@@ -223,6 +223,18 @@ TEST_F(EndpointChannelTest, AcknowledgementPassesABlockedRequest) {
   endpoint_.advance_time(1100ms);
   EXPECT_GT(get_stream(0).acknowledgement.end_stamp, last_stamp);
   EXPECT_THAT(get_stream(0).acknowledgement.pending_stamps, SizeIs(1));
+}
+
+TEST_F(EndpointChannelTest, RequestBehindABlockedOneIsNotAcknowledgedAndTimesOut) {
+  client_.send_commands({"BLPOP a 0", "INCR b"});
+  get_stream(1).send_progress(Progress::kBlocked);
+  endpoint_.advance_time(100ms);
+  get_stream(1).send_reply("*-1");
+  const shard::Stamp stamp = get_last_request(0).header.stamp;
+  endpoint_.advance_time(50ms);
+  EXPECT_LE(endpoint_.get_streams().get_origin()->acknowledgement.end_stamp, stamp);
+  endpoint_.advance_time(1800ms);
+  EXPECT_THAT(client_.take_replies(), ElementsAre("null", "UNCERTAIN"));
 }
 
 TEST_F(EndpointChannelTest, WriteThatAwaitsAnAcknowledgementGetsItAfterTheEarlierReplies) {
@@ -342,12 +354,13 @@ class StandaloneChannelTest : public EndpointChannelTest {
   StandaloneChannelTest() : EndpointChannelTest(EndpointKind::kStandalone) {}
 };
 
-TEST_F(StandaloneChannelTest, OnlyRequestsOfOneSlotAndReadsOfOneShardProceedTogether) {
+TEST_F(StandaloneChannelTest, OnlyRequestsForOneShardProceedTogether) {
   client_.send_commands({"GET b", "INCR b", "INCR c", "GET a", "GET d", "INCR d", "GET b"});
   using Step = std::pair<ShardId, std::vector<std::string>>;
   for (const auto& [shard_id, requests] :
-       {Step(0, {"GET b", "INCR b"}), Step(0, {"INCR c"}), Step(1, {"GET a", "GET d"}),
-        Step(1, {"INCR d"}), Step(0, {"GET b"})}) {
+       {Step(0, {"GET b", "INCR b", "INCR c"}), Step(1, {"GET a", "GET d", "INCR d"}),
+        Step(0, {"GET b"})}) {
+    ASSERT_TRUE(get_last_request(shard_id).has_flag(kHasTotalOrder));
     ASSERT_EQ(list_requests(shard_id), requests);
     ASSERT_THAT(list_requests(1 - shard_id), IsEmpty());
     for (std::size_t count = 0; count < requests.size(); ++count)
@@ -355,7 +368,7 @@ TEST_F(StandaloneChannelTest, OnlyRequestsOfOneSlotAndReadsOfOneShardProceedToge
   }
 }
 
-TEST_F(StandaloneChannelTest, ReadsThatAMoveSeparatesAreResentInTurn) {
+TEST_F(StandaloneChannelTest, RequestsThatAMoveSeparatesAreResentInTurn) {
   client_.send_commands({"GET b", "GET c"});
   move_key("c", 1);
   EXPECT_THAT(list_requests(1), IsEmpty());
@@ -397,6 +410,17 @@ TEST_F(RoutedChannelTest, WriteWaitsForTheAcknowledgementOfAReplyThatItsReceiptC
   EXPECT_TRUE(is_acknowledgement_requested_);
   client_.get_channel().acknowledge_replies(1);
   EXPECT_THAT(list_requests(0), ElementsAre("INCR c", "INCR b"));
+}
+
+TEST_F(RoutedChannelTest, WriteWaitsForTheAcknowledgementOfAnInternalRequestWithoutARecord) {
+  ++identity_.stamp;
+  client_.get_channel().submit_internal_request(0, "FLUSHALL\r\n", /*may_write=*/true,
+                                                [](const Failure*, std::string_view) {});
+  get_stream(0).send_reply("+OK");
+  send_command("SET a 1");
+  EXPECT_THAT(list_requests(1), IsEmpty());
+  client_.get_channel().acknowledge_replies(1);
+  EXPECT_THAT(list_requests(1), ElementsAre("SET a 1"));
 }
 
 TEST_F(RoutedChannelTest, RoutersResendOfAWriteIsNeverRefusedWithoutItsShard) {

@@ -1,3 +1,4 @@
+#include "shard/kept_replies.h"
 #include "shard/outcome_keeper.h"
 #include "shard/record.h"
 #include "unit/shard/scripted_log.h"
@@ -192,17 +193,30 @@ TEST_F(OutcomesTest, ReceiptCarriesOnlyTheUnacknowledgedRepliesOfItsClientAndSlo
 }
 
 TEST_F(OutcomesTest, RequestThatSpansSlotsIsOrderedWithAllSlots) {
+  const auto make_spanning = [](RequestIdentity request) {
+    request.spans_slots = true;
+    return request;
+  };
   TestPath first(copy_, {0, 1});
-  RequestIdentity spanning_read = make_request(1);
-  RequestIdentity spanning_write = make_request(4);
-  spanning_read.spans_slots = spanning_write.spans_slots = true;
-  first.read(spanning_read, "spanning read");
-  first.write(make_request(2, kOtherSlot), "write");
-  first.read(make_request(3, kOtherSlot), "read");
-  first.write(spanning_write, "spanning write");
+  first.read(make_spanning(make_request(1)), "first read");
+  first.read(make_spanning(make_request(2, kOtherSlot)), "second read");
+  first.write(make_spanning(make_request(4, kOtherSlot + 1)), "write");
   TestPath second(copy_, {0, 2});
-  EXPECT_EQ(second.resend(make_resend(1)), "spanning read");
-  EXPECT_EQ(second.resend(make_resend(3, kOtherSlot)), "read");
+  EXPECT_EQ(second.resend(make_spanning(make_resend(1))), "first read");
+  EXPECT_EQ(second.resend(make_spanning(make_resend(2, kOtherSlot))), "second read");
+  EXPECT_EQ(second.check(make_spanning(make_resend(3))).verdict, Verdict::kOutOfOrder);
+}
+
+TEST(KeptRepliesTest, ReplyOfASlotThatIsNoLongerServedCannotBeCarried) {
+  KeptReplies replies;
+  RequestIdentity read = make_request(1, kOtherSlot);
+  RequestIdentity write = make_request(2);
+  read.spans_slots = write.spans_slots = true;
+  replies.keep_reply(read, "read", /*outcome=*/0);
+  EXPECT_TRUE(replies.can_carry(write, {}, kKiB, SlotSet().set()));
+  EXPECT_FALSE(replies.can_carry(write, {}, kKiB, SlotSet().set(kSlot)));
+  write.client_end_stamp = write.stamp;
+  EXPECT_TRUE(replies.can_carry(write, {}, kKiB, SlotSet().set(kSlot)));
 }
 
 TEST_F(OutcomesTest, PartsOfOneRequestHaveSeparateReceipts) {
