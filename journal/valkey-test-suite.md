@@ -29,6 +29,9 @@ keelkv local up --directory /tmp/suite --shards 1 --base-port 7000 --site-delay-
 
 A run after the rewrite of the [command executor](executor.md), on a busy machine, gave the lowest count, and no new kind of failure except that of `INFO`.
 
+On the cluster endpoint of a one-shard cluster, `list`, `zset`, `stream`, `stream-cgroups`, `scripting`, `expire`, `keyspace`, `scan`, `pubsub` and `multi` failed the same tests
+as the direct port in the same run, and one more: `CLIENT INFO` counts at most 1,024 watched keys, because the primary holds them.
+
 Outside that set, `unit/geo` passes 70 of 71 (a polygon search returns the same members in another order), `unit/sort` passes 18 of 18, `unit/hyperloglog` 18 of 19 (the cached count), and
 `unit/functions` 72 of 89. Of those 17, three need `BUSY` and one reads a missing `INFO` field. The
 others expect another error message, or that a library's top-level code cannot use the standard
