@@ -2,20 +2,28 @@
 
 from collections import Counter
 from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
 from harness import ENDPOINT_KINDS, Connection, LocalCluster, compute_slot
 from harness.client_sites import find_gateway
+from harness.paths import find_memory_directory
 
 SHARD_COUNT = 2
 
 
 @pytest.fixture(scope="module")
-def wide_cluster(tmp_path_factory):
+def wide_cluster():
     """Returns a cluster in which each data node lacks a copy of some shard."""
-    directory = tmp_path_factory.mktemp("wide") / "cluster"
-    with LocalCluster(directory, SHARD_COUNT, up_arguments=["--data-nodes", 2]) as cluster:
+    with (
+        TemporaryDirectory(prefix="pytest-cluster-", dir=find_memory_directory()) as parent,
+        LocalCluster(
+            Path(parent, "wide"), SHARD_COUNT, up_arguments=["--data-nodes", 2]
+        ) as cluster,
+    ):
+        cluster.wait_until_healthy()
         yield cluster
 
 
