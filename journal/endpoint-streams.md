@@ -41,7 +41,14 @@ These were found by reading, before the first run.
 - **The end of one stream can now end others of the same link,** because a gateway closes its relays. `Link::close_streams()` iterated over a copy of the receivers, and would have called a destroyed one.
 - **A path can end inside the outcome table's own check,** before the session knows that the cause is a moved slot. The stream then ended without naming the new owner. It now ends as deferred work.
 
-The endpoint's first tests showed that requests behind a slow one timed out, because only own sessions reported progress. A waiting shared session now reports it for whole streams.
+These were found later.
+
+- **Requests behind a slow one timed out,** because only own sessions reported progress. A waiting shared session now reports it for whole streams.
+- **A block's `AUTH` or `HELLO` stayed in a pooled session,** so the next client there had that user and protocol. The session skipped a context that it had applied last,
+  and I had overlooked that a primary executes these two commands of a block. An independent model tester found it. A session now forgets its context after each command with a session handler, which costs a block one lookup of its user.
+  `test_user_and_protocol_from_a_block_apply_to_no_other_connection` is the test.
+- **The acknowledgement of a failure could name a context that the endpoint had released meanwhile,** which counted as a violation of the protocol and closed the link.
+- **The queue between two workers always reported room.** Credit bounds endpoint streams, but not the feeds that later used the same link. It now reports its size like a socket.
 
 ## Tests
 

@@ -40,7 +40,11 @@ EndpointChannel::~EndpointChannel() {
     request.stream->end_request(context_index_, request.stamp);
     used_streams.insert(request.stream);
   }
-  for (ShardStream* stream : used_streams) send_event(*stream, ClientEvent::kClose);
+  for (ShardStream* stream : used_streams) {
+    send_event(*stream, ClientEvent::kClose);
+    if (EndpointStream* active_stream = stream->find_stream())
+      active_stream->forget_client(get_origin().id, client_id_);
+  }
   if (context_version_ != 0) streams_.get_contexts().release_context(context_index_);
   streams_.remove_channel(index_, get_next_sequence());
 }

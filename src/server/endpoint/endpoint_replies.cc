@@ -247,7 +247,8 @@ void EndpointChannel::release_held_replies(bool may_run_callbacks) {
     held_reply_bytes_ -= request.reply_bytes;
     answer_first_request({held_replies_.data() + request.reply_offset, request.reply_bytes});
   }
-  if (held_replies_.size() > (2 * held_reply_bytes_) + (sizeof(Request) * requests_.size()) + kMaxUnusedHeldBytes) [[unlikely]] {
+  if (held_replies_.size() > (2 * held_reply_bytes_) + (sizeof(Request) * requests_.size()) +
+                                 kMaxUnusedHeldBytes) [[unlikely]] {
     compact_held_replies();
   } else if (held_reply_bytes_ == 0 && requests_.empty()) {
     held_replies_.clear();

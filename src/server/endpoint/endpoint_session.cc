@@ -395,6 +395,11 @@ void EndpointSession::finish_request(std::size_t reply_begin) {
   if (finish_expiry_count()) [[unlikely]] {
     request.get_stream().send_item({ItemType::kEndpointExpiry, 0, request.tag});
   }
+  // A block's AUTH or HELLO must not apply to the next request, which may be another client's.
+  if (get_last_command()->handler == nullptr) {
+    context_.reset();
+    get_info().name.clear();
+  }
   request.reply_bytes = reply.size();
   request.get_stream().add_reply(request);
   ++finished_count_;

@@ -123,6 +123,10 @@ class EndpointStream final : private Link::Receiver {
   // Returns the credit that Listener::handle_reply() has withheld, if any. Call it at the latest
   // when the client waits for nothing but a reply of this stream.
   void resume_client(shard::OriginId origin_id, shard::ClientId client_id);
+  // Drops that credit after ClientEvent::kClose.
+  void forget_client(shard::OriginId origin_id, shard::ClientId client_id) {
+    withheld_bytes_.erase({origin_id, client_id});
+  }
 
  private:
   // Link::Receiver

@@ -207,6 +207,8 @@ std::unique_ptr<RequestDetails> RelayedStream::receive_part(RelayedClient& clien
 bool RelayedStream::receive_event(const Item& item) {
   Result<ClientEventDetails> event = decode<ClientEventDetails>(item.payload);
   const RelayedContext* const context = event ? find_context(event->context_index) : nullptr;
+  // The endpoint may have released the context while the failure was on its way.
+  if (event && context == nullptr && event->event == ClientEvent::kFailureReceived) return true;
   if (context == nullptr || event->event > ClientEvent::kFailureReceived ||
       event->outcome > std::to_underlying(Outcome::kUncertain)) {
     return false;

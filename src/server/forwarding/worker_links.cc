@@ -77,8 +77,7 @@ class WorkerLinks::LocalLink final : public QueuedLink {
   const std::unique_ptr<LocalLink>& other_end_;
 };
 
-// Represents one end of the link between two workers of a process. Only endpoint streams use it,
-// and their credit bounds its queue.
+// Represents one end of the link between two workers of a process.
 class WorkerLinks::WorkerLink final : public QueuedLink {
  public:
   WorkerLink(WorkerLinks& links, std::size_t peer_index)
@@ -89,11 +88,12 @@ class WorkerLinks::WorkerLink final : public QueuedLink {
 
   void receive_items() {
     if (!inbox_.has_items.load(std::memory_order_acquire)) return;
-    {
-      const std::lock_guard lock(inbox_.mutex);
-      received_frame_.swap(inbox_.frame);
-      inbox_.has_items.store(false, std::memory_order_relaxed);
-    }
+    std::unique_lock lock(inbox_.mutex);
+    received_frame_.swap(inbox_.frame);
+    inbox_.has_items.store(false, std::memory_order_relaxed);
+    const bool is_sender_waiting = std::exchange(inbox_.is_sender_waiting, false);
+    lock.unlock();
+    if (is_sender_waiting) get_peer().post([&sender = get_other_end()] { sender.flush(); });
     const Status status = handle_frame(received_frame_);
     KEELKV_CHECK(status, "{}", status.error().message);
     received_frame_.clear();
@@ -106,21 +106,28 @@ class WorkerLinks::WorkerLink final : public QueuedLink {
     std::atomic<bool> has_items = false;
     std::mutex mutex;
     std::string frame;
+    bool is_sender_waiting = false;
   };
 
+  Worker& get_peer() const { return *worker_.get_node().workers[peer_index_]; }
+  WorkerLink& get_other_end() const {
+    return *get_peer().get_links().worker_links_[worker_.get_index()];
+  }
+
   void flush() override {
-    Worker& peer = *worker_.get_node().workers[peer_index_];
-    WorkerLink& other_end = *peer.get_links().worker_links_[worker_.get_index()];
+    WorkerLink& other_end = get_other_end();
+    Inbox& inbox = other_end.inbox_;
+    std::unique_lock lock(inbox.mutex);
+    const bool was_empty = inbox.frame.empty();
     flush_items([&](std::string& frame) {
-      Inbox& inbox = other_end.inbox_;
-      std::unique_lock lock(inbox.mutex);
-      if (!inbox.frame.empty()) return void(inbox.frame += frame);
-      inbox.frame.swap(frame);
-      inbox.has_items.store(true, std::memory_order_release);
-      lock.unlock();
-      peer.post([&other_end] { other_end.receive_items(); });
+      was_empty ? inbox.frame.swap(frame) : void(inbox.frame += frame);
     });
-    set_queued_bytes(0);
+    const std::size_t queued_bytes = inbox.frame.size();
+    inbox.has_items.store(queued_bytes > 0, std::memory_order_release);
+    inbox.is_sender_waiting = queued_bytes > 0 && needs_space();
+    lock.unlock();
+    if (was_empty && queued_bytes > 0) get_peer().post([&other_end] { other_end.receive_items(); });
+    set_queued_bytes(queued_bytes);
   }
 
   Worker& worker_;

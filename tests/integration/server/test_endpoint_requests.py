@@ -184,6 +184,18 @@ def test_each_connection_executes_as_its_own_user(connect, primaries, tags):
     assert other_client.execute(*commands[1]) == "OK"
 
 
+def test_user_and_protocol_from_a_block_apply_to_no_other_connection(connect, primaries, tags):
+    key = tags[2]
+    primaries[0].execute("ACL", "SETUSER", "game", "reset", "on", ">secret", "+@all", f"~{key}own")
+    other_client = connect()
+    # One of these shares the worker of `other_client`.
+    for client in [connect() for _ in range(8)]:
+        block = make_block(("HELLO", 3, "AUTH", "game", "secret"), ("EXISTS", key + "own"))
+        assert client.execute_pipeline(block)[-1][-1] == 0
+        commands = [("WATCH", key), ("HGETALL", key), ("UNWATCH",)]
+        assert other_client.execute_pipeline(commands) == ["OK", [], "OK"]
+
+
 def test_values_of_every_size_pass_in_one_pipeline(connect, tags):
     sizes = [size + offset for size in (2048, 4096, 65536) for offset in range(-80, 10, 9)]
     values = {

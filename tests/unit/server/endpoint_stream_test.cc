@@ -368,6 +368,61 @@ TEST_P(EndpointStreamTest, FailedWriteRefusesOnlyItsClientsMessagesInFlight) {
   EXPECT_THAT(node_.published_payloads, IsEmpty());
 }
 
+TEST_P(EndpointStreamTest, FailureMayArriveAfterItsContextWasReleased) {
+  node_.port.data_bytes = static_cast<std::int64_t>(node_.port.settings.max_memory_bytes);
+  send(1, {"SET", "k", "1"});
+  endpoint_->stream.send_event({0, 1}, ClientEvent::kClose);
+  endpoint_->stream.release_context(0);
+  EXPECT_THAT(run_until_idle(), ElementsAre(StartsWith("1 -OOM")));
+  EXPECT_FALSE(endpoint_->has_ended);
+}
+
+TEST_P(EndpointStreamTest, RevocationAppliesToEverySession) {
+  execute({{1, {"BLPOP", "k", "0"}}, {2, {"WATCH", "k"}}, {2, {"UNWATCH"}}});
+  send(3, {"EXISTS", "k"}, kIsSingleRead);
+  run_until_idle();
+  node_.port.users.set_users(std::make_shared<const UserTable>());
+  node_.port.get_primary_streams().apply_users();
+  node_.port.schedule_retry_of_blocked_commands();
+  send(3, {"EXISTS", "k"}, kIsSingleRead);
+  EXPECT_THAT(execute({{2, {"WATCH", "k"}}, {4, {"INCR", "k"}}}),
+              testing::AllOf(SizeIs(4), testing::Each(testing::HasSubstr("-NOAUTH"))));
+}
+
+TEST_P(EndpointStreamTest, OverloadRefusesAnOverdueRequestUnlessItHasAnOutcome) {
+  const RequestTag tag = send(1, {"INCR", "k"});
+  run_until_idle();
+  reopen_stream();
+  execute({{2, {"EXISTS", "k"}}});
+  resend(tag);
+  send(2, {"INCR", "k"});
+  ASSERT_TRUE(relay_end_.handle_frame(endpoint_end_.take_frame()));
+  ASSERT_TRUE(primary_end_.handle_frame(gateway_end_.take_frame()));
+  for (const auto& [id, session] : node_.port.get_sessions()) {
+    session->get_input().mark_bytes();
+    session->get_wait_limit().mark_overdue();
+  }
+  EXPECT_THAT(run_until_idle(),
+              UnorderedElementsAre("1 :1", StartsWith("2 -CLUSTERDOWN The node is overloaded")));
+  EXPECT_THAT(execute({{2, {"INCR", "k"}}}), ElementsAre("2 :2"));
+}
+
+TEST_P(EndpointStreamTest, ForkedWriteOfAClosedClientHasItsReceipt) {
+  execute({{1, {"EVAL", "for i = 1, 1000 do redis.call('ZADD', 'k', 1, i) end", "1", "k"}}});
+  node_.port.settings.commands.max_inline_work = 100;
+  node_.copy.held_tasks.emplace();
+  const RequestTag tag = send(1, {"ZUNIONSTORE", "k", "2", "k", "k"});
+  run_until_idle();
+  ASSERT_THAT(*node_.copy.held_tasks, SizeIs(1));
+  endpoint_->stream.send_event({0, 1}, ClientEvent::kClose);
+  run_until_idle();
+  std::exchange(node_.copy.held_tasks, {})->front()();
+  run_until_idle();
+  reopen_stream();
+  resend(tag);
+  EXPECT_THAT(execute({{1, {"ZSCORE", "k", "1"}}}), ElementsAre("1 :1000", "1 $1\r\n2"));
+}
+
 TEST_P(EndpointStreamTest, TrackingClientGetsTheKeysOfItsScript) {
   context_.session_flags = kNeedsScriptReads;
   endpoint_->stream.send_context(0, context_);
