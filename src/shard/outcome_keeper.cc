@@ -6,6 +6,7 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "base/threshold.h"
+#include "shard/kept_replies.h"
 
 namespace keelkv::shard {
 namespace {
@@ -107,7 +108,7 @@ void OutcomeKeeper::end_term() {
   origins_.clear();
   pending_ = {};
   acknowledged_origin_ids_.clear();
-  uncommitted_import_count_ = 0;
+  omitted_reply_bytes_ = uncommitted_import_count_ = 0;
   is_expiry_uncommitted_ = false;
   next_expiry_time_ = MonotonicTime::min();
 }
@@ -167,7 +168,25 @@ Stamp OutcomeKeeper::get_max_stamp(const Origin& origin) const {
   return std::max(now, origin.max_floor) + kCenturyMicroseconds;
 }
 
+void OutcomeKeeper::keep_omitted_reply(Origin& origin, const RequestIdentity& request,
+                                       std::string_view reply) {
+  if (omitted_reply_bytes_ + reply.size() <= context_.options.max_outcome_bytes &&
+      origin.omitted_replies.try_emplace({request.stamp, request.slot}, reply).second) {
+    omitted_reply_bytes_ += reply.size();
+  }
+}
+
 // --- Acknowledgements ---
+
+void OutcomeKeeper::drop_omitted_replies(Origin& origin, const Acknowledgement& acknowledgement) {
+  auto& replies = origin.omitted_replies;
+  for (auto next = replies.begin();
+       next != replies.end() && next->first.first < acknowledgement.end_stamp;) {
+    const auto reply = next++;
+    if (is_acknowledged(acknowledgement, reply->first.first))
+      omitted_reply_bytes_ -= replies.extract(reply).mapped().size();
+  }
+}
 
 void OutcomeKeeper::schedule_deletion(Origin& origin) {
   if (origin.deletion_due_time) return;
@@ -270,6 +289,7 @@ void OutcomeKeeper::expire_origins() {
   reach_injection_point("shard_origin_expired");
   for (const OriginId id : expiry.origin_ids) {
     end_recorders(origins_.at(id), std::nullopt);
+    drop_omitted_replies(origins_.at(id), {.end_stamp = std::numeric_limits<Stamp>::max()});
     origins_.erase(id);
   }
   is_expiry_uncommitted_ = true;

@@ -4,6 +4,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,8 @@ class OutcomeKeeper {
     // This is set while the log may lack a part of `acknowledgement`.
     std::optional<MonotonicTime> deletion_due_time;
     std::size_t undeleted_bytes = 0;  // The last ReplyDeletion left this much.
+    // These replies were too large for their receipts, so they serve only resends in this term.
+    std::map<std::pair<Stamp, Slot>, std::string> omitted_replies;
 
     Path get_abandoned_path() const {
       return {fence->generation, acknowledgement.abandoned_attempt};
@@ -56,7 +59,7 @@ class OutcomeKeeper {
   // Returns the record with the state after the last record of this copy, which on a primary may be
   // uncommitted. Returns an empty string if the table is empty.
   std::string encode_state() const;
-  std::size_t get_memory_bytes() const { return table_.get_memory_bytes() + pending_.size(); }
+  std::size_t get_memory_bytes() const { return table_.get_memory_bytes() + pending_.size() + omitted_reply_bytes_; }
 
   // Logs the result of OutcomeTable::encode_export().
   void log_import(std::string_view record) {
@@ -81,6 +84,9 @@ class OutcomeKeeper {
   void log_fence(Origin& origin, Path path, Stamp stamp);
   // `body` is that of the receipt of the next record.
   void add_receipt(std::string_view body) { add_pending(body, /*is_receipt=*/true); }
+  // Does nothing if such replies would exceed ShardOptions::max_outcome_bytes.
+  void keep_omitted_reply(Origin& origin, const RequestIdentity& request, std::string_view reply);
+  void drop_omitted_replies(Origin& origin, const Acknowledgement& acknowledgement);
   void schedule_deletion(Origin& origin);
   // Returns whether the receipts of `origin` must be small, because memory or log space is short.
   bool is_space_short(const Origin& origin) const;
@@ -115,6 +121,7 @@ class OutcomeKeeper {
   FifoBuffer<std::string> pending_;  // Each uncommitted change follows its PendingHeader.
   absl::node_hash_map<OriginId, Origin> origins_;
   std::vector<OriginId> acknowledged_origin_ids_;  // These have a `deletion_due_time`.
+  std::size_t omitted_reply_bytes_ = 0;
   std::size_t uncommitted_import_count_ = 0;
   bool is_expiry_uncommitted_ = false;
   MonotonicTime next_expiry_time_ = MonotonicTime::min();

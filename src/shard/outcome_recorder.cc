@@ -156,6 +156,10 @@ Decision OutcomeRecorder::check_with_table(const RequestIdentity& request, Reply
   if (match.header) {
     reach_injection_point(match.header->is_carried ? "shard_carried_reply_found"
                                                    : "shard_receipt_found");
+    if (const auto omitted = origin.omitted_replies.find({request.stamp, request.slot});
+        omitted != origin.omitted_replies.end()) {
+      match.reply = omitted->second;
+    }
     if (match.reply.empty()) return {Verdict::kUncertain};
     return {
         .verdict = Verdict::kStoredReply, .outcome = match.header->outcome, .reply = match.reply};
@@ -176,7 +180,7 @@ void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_
   OutcomeKeeper::Origin& origin = *state.origin;
   if (reply.size() > kMaxReplyBytesWithShortSpace &&
       (reply.size() > kMaxReplyBytes || state.keeper.is_space_short(origin))) [[unlikely]] {
-    reply = {};
+    state.keeper.keep_omitted_reply(origin, request, std::exchange(reply, {}));
   }
   // A reply may be deleted only once the log has the paths on which its request was abandoned.
   Stamp end_stamp = get_contiguous_end(origin.acknowledgement);
@@ -212,6 +216,7 @@ void OutcomeRecorder::acknowledge(const Acknowledgement& acknowledgement) {
   if (status_ != Verdict::kExecute) return;
   State& state = *state_;
   state.kept_replies.drop_acknowledged(acknowledgement);
+  state.keeper.drop_omitted_replies(*state.origin, acknowledgement);
   Acknowledgement& latest = state.get_acknowledgement();
   latest.abandoned_attempt = std::max(latest.abandoned_attempt, acknowledgement.abandoned_attempt);
   if (acknowledgement.end_stamp >= latest.end_stamp) {

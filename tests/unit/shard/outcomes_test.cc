@@ -247,7 +247,7 @@ TEST_F(OutcomesTest, KeptRepliesAreBoundedAndOnlyTheirClientWaitsForThem) {
   EXPECT_EQ(path.check(make_request(5000)).verdict, Verdict::kExecute);
 }
 
-TEST_F(OutcomesTest, ReplyThatIsTooLargeToStoreMakesItsResendUncertain) {
+TEST_F(OutcomesTest, ReplyThatIsTooLargeForItsReceiptLastsOnlyForTheTerm) {
   TestPath first(copy_, {0, 1});
   first.write(make_request(1), std::string(2 * kMiB, 'x'));
   session_.status.space_level = SpaceLevel::kLow;
@@ -255,9 +255,24 @@ TEST_F(OutcomesTest, ReplyThatIsTooLargeToStoreMakesItsResendUncertain) {
   first.write(make_request(3), "small");
   for (const std::string& record : session_.commit()) EXPECT_LT(record.size(), 100);
   TestPath second(copy_, {0, 2});
-  EXPECT_EQ(second.resend(make_resend(1)), kUncertain);
-  EXPECT_EQ(second.resend(make_resend(2)), kUncertain);
-  EXPECT_EQ(second.resend(make_resend(3)), "small");
+  EXPECT_EQ(second.resend(make_resend(1)).size(), 2 * kMiB);
+  EXPECT_EQ(second.resend(make_resend(2)).size(), kKiB);
+  session_.depose();
+  session_.become_leader();
+  TestPath third(copy_, {0, 3});
+  EXPECT_EQ(third.resend(make_resend(1)), kUncertain);
+  EXPECT_EQ(third.resend(make_resend(2)), kUncertain);
+  EXPECT_EQ(third.resend(make_resend(3)), "small");
+}
+
+TEST_F(OutcomesTest, OmittedRepliesAreBoundedAndEndWithTheirAcknowledgement) {
+  const OutcomeKeeper& keeper = copy_.shard.get_outcomes();
+  TestPath path(copy_, {0, 1});
+  for (Stamp offset = 1; offset <= 5; ++offset)
+    path.write(make_request(offset), std::string(3 * kMiB, 'x'));
+  EXPECT_EQ(keeper.get_memory_bytes() / kMiB, 6);
+  path.recorder.acknowledge({.end_stamp = kFirstStamp + 6, .pending_stamps = {kFirstStamp + 2}});
+  EXPECT_EQ(keeper.get_memory_bytes() / kMiB, 3);
 }
 
 TEST_F(OutcomesTest, AcknowledgementsOfABusyShardNeedNoRecord) {
