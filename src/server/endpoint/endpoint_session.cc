@@ -262,7 +262,9 @@ std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& re
       get_command_queue().has_several_slots = false;
     }
   }
-  if (((relayed.flags & kHasLostWatch) != 0 ||
+  // The endpoint sends UNWATCH only to a stream that has got a WATCH, so a read must leave no state.
+  if ((request.spec->categories & commands::kTransactionCategory) != 0 &&
+      ((relayed.flags & kHasLostWatch) != 0 ||
        ((relayed.flags & kFollowsWatch) != 0 && get_watches().is_empty())) &&
       !reach_injection_point("bug_forget_lost_endpoint_watch")) {
     get_watches().invalidate();

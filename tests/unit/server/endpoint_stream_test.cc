@@ -293,6 +293,12 @@ TEST_P(EndpointStreamTest, WatchBelongsToItsClientAndStream) {
   EXPECT_THAT(run_until_idle(), ElementsAre("1 *-1"));
 }
 
+TEST_P(EndpointStreamTest, ReadBehindALostWatchDoesNotAbortALaterBlock) {
+  send(1, {"GET", "k"}, kFollowsWatch | kHasLostWatch);
+  send_block(1, {{"MULTI"}, {"INCR", "k"}, {"EXEC"}});
+  EXPECT_THAT(run_until_idle(), ElementsAre("1 $-1", "1 *1\r\n:1"));
+}
+
 TEST_P(EndpointStreamTest, SlowRequestKeepsItsClientsOrder) {
   send(1, {"INCR", "k"});
   send_block(1, {{"MULTI"}, kSlowScript, {"EXEC"}});
