@@ -175,7 +175,8 @@ void EndpointClient::handle_reply(const resp::Reply& reply) {
           (request.kind == Kind::kOther || request.kind == Kind::kRegisterWrite) ||
       reply.text.starts_with('x') != (request.kind == Kind::kLargeRead) ||
       (request.kind == Kind::kBlock && reply.elements.size() != 2)) {
-    return scheduler_.report_violation("the replies of a pipeline are out of order");
+    return scheduler_.report_violation("a request of kind {} got {:.80}",
+                                       std::to_underlying(request.kind), resp::format_reply(reply));
   }
   record_outcome(request, RequestOutcome::kExecuted);
   if (request.kind == Kind::kIncrement || request.kind == Kind::kCounterRead) {

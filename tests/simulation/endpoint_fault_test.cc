@@ -240,6 +240,8 @@ constexpr DeliberateBug kBugs[] = {
     {"bug_ignore_total_order", run_interrupted_streams<kDirect>},
     {"bug_overtake_shared_reply", run_interrupted_streams<kDirect>},
     {"bug_send_behind_unstored_reply", run_failures_behind_routers},
+    {"bug_router_keeps_generation", run_interrupted_streams<kRouted>},
+    {"bug_router_acknowledges_pending_request", run_interrupted_streams<kRouted>},
     {"bug_carry_no_reply", run_failures_behind_routers},
     {"bug_relay_early_reply_at_once", run_lost_offers},
     {"bug_forget_lost_endpoint_watch", run_random_faults<kDirect, kSlot>},

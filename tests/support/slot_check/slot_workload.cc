@@ -96,6 +96,11 @@ void SlotWorkload::finish_attempt(const std::string& hash_tag, Request request, 
   if (!operation.is_write) return;
   group.pending_write_indexes.erase(request.operation_index);
   outcome == Outcome::kUnknown ? ++group.abandoned_write_count : --group.unknown_write_count;
+  // An error may leave the token unused, and an earlier attempt on another path may still arrive.
+  if (request.is_repeated && !request.is_block && operation.replies.back().is_error()) {
+    group.history.operations.push_back(
+        {.commands = operation.commands, .is_write = true, .start = operation.start});
+  }
 }
 
 }  // namespace keelkv::slot_check
