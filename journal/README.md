@@ -33,7 +33,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 
 ## Site addresses
 
-- [outcomes-without-a-copy.md](outcomes-without-a-copy.md): In a modelled protocol, receipts and fences move with their slots, so a node without a copy can resend exactly once.
+- [outcomes-without-a-copy.md](outcomes-without-a-copy.md): Each copy keeps the committed receipts and fences, which move with their slots, so a node without a copy can resend exactly once.
 - [site-ports.md](site-ports.md): The port that a client connects to identifies its site, on every node that may serve it.
 - [forwarding.md](forwarding.md): A gateway learns the outcome of its requests from receipts and fences in the log.
 - [offers.md](offers.md): A gateway applies the commit rule itself, to the leader's offer and its own member's acknowledgement.

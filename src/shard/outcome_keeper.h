@@ -59,7 +59,9 @@ class OutcomeKeeper {
   // Returns the record with the state after the last record of this copy, which on a primary may be
   // uncommitted. Returns an empty string if the table is empty.
   std::string encode_state() const;
-  std::size_t get_memory_bytes() const { return table_.get_memory_bytes() + pending_.size() + omitted_reply_bytes_; }
+  std::size_t get_memory_bytes() const {
+    return table_.get_memory_bytes() + pending_.size() + omitted_reply_bytes_;
+  }
 
   // Logs the result of OutcomeTable::encode_export().
   void log_import(std::string_view record) {

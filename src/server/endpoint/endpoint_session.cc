@@ -262,7 +262,8 @@ std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& re
       get_command_queue().has_several_slots = false;
     }
   }
-  // The endpoint sends UNWATCH only to a stream that has got a WATCH, so a read must leave no state.
+  // The endpoint sends UNWATCH only to a stream that has got a WATCH, so a read must leave no
+  // state.
   if ((request.spec->categories & commands::kTransactionCategory) != 0 &&
       ((relayed.flags & kHasLostWatch) != 0 ||
        ((relayed.flags & kFollowsWatch) != 0 && get_watches().is_empty())) &&
