@@ -164,6 +164,32 @@ def test_clients_get_no_error_while_slots_move(start_cluster):
             wait_for_progress()
 
 
+# A needless failover of a starved machine may lose messages.
+@pytest.mark.soak
+def test_moves_of_other_slots_lose_no_message_of_a_script(start_cluster):
+    cluster = start_cluster(shard_count=2, settings=LONG_TIMEOUT)
+    script = "local n = redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'news', n) return n"
+
+    def move_slot():
+        for shard_id in (1, 0) * 3:
+            cluster.run_cluster("move-slots", "--slots", 8000, "--to", shard_id)
+
+    with (
+        cluster.connect_to_endpoint() as client,
+        cluster.connect_to_endpoint() as subscriber,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        subscriber.execute("SUBSCRIBE", "news")
+        moves, counts, messages = pool.submit(move_slot), [], []
+        while not moves.done():
+            counts += client.execute_pipeline([("EVAL", script, 1, TAGS[0])] * 5)
+            client.execute("PUBLISH", "news", "end")
+            while (payload := subscriber.read_reply()[2]) != "end":
+                messages.append(int(payload))
+        moves.result()
+    assert messages == counts
+
+
 def test_blocked_commands_and_watches_follow_a_failover_and_a_move(start_cluster):
     cluster = start_cluster(worker_count=1, settings=LONG_TIMEOUT)
     key = TAGS[-1]

@@ -84,6 +84,8 @@ bool ScriptedStream::handle_item(const Item& item) {
     events.push_back(decode<ClientEventDetails>(item.payload)->event);
   } else if (item.type == ItemType::kOriginAcknowledgement) {
     acknowledgement = *decode<shard::Acknowledgement>(item.payload);
+  } else if (item.type == ItemType::kDrainStream) {
+    if (!delays_drain) end_stream();
   } else if (item.type == ItemType::kRelayProbe) {
     send_item(item);
   }

@@ -40,6 +40,7 @@ class ScriptedStream final : private Link::Receiver {
   const std::string node_name;
   const ShardId shard_id;
   bool is_closed = false;
+  bool delays_drain = false;     // Otherwise it ends as soon as the endpoint asks for that.
   std::deque<Request> requests;  // These are unanswered.
   std::vector<ClientEvent> events;
   std::map<ContextIndex, RequestContext> contexts;

@@ -136,7 +136,7 @@ bool EndpointChannel::must_wait(const ClientRequest& request) {
 
 bool EndpointChannel::is_waiting_for_link() const {
   const std::size_t max_count = streams_.get_max_request_count();
-  return (awaited_stream_ != nullptr && awaited_stream_->find_stream() != nullptr) ||
+  return (awaited_stream_ != nullptr && awaited_stream_->find_accepting_stream() != nullptr) ||
          (max_count < kMaxForwardedRequestCount && requests_.size() >= max_count);
 }
 
@@ -359,8 +359,8 @@ void EndpointChannel::send_requests() {
 [[gnu::always_inline]] inline bool EndpointChannel::try_send_request(Request& request,
                                                                      SequenceNumber sequence) {
   ShardStream& stream = streams_.get_stream(request.slot);
-  if (stream.find_stream() == nullptr || !stream.find_stream()->has_space(request.byte_count))
-      [[unlikely]] {
+  if (EndpointStream* const active_stream = stream.find_accepting_stream();
+      active_stream == nullptr || !active_stream->has_space(request.byte_count)) [[unlikely]] {
     return wait_for_stream(stream, sequence);
   }
   if (routing_ || request.attempt != 0 || request.is_exclusive || request.is_watch ||

@@ -117,7 +117,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
  private:
   enum class State : std::uint8_t {
     kUnsent,
-    kSent,      // At least its first part is on the active stream of its slot.
+    kSent,      // At least its first part is on `stream`.
     kAnswered,  // Its reply waits for those of earlier requests.
   };
 

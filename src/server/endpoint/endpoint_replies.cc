@@ -334,7 +334,8 @@ void EndpointChannel::handle_tick() {
   const Duration now = streams_.get_time();
   while (!requests_.empty() && !blocking_.is_blocked_on_stream && !blocking_.is_abandoned) {
     const Request& request = requests_[0];
-    ShardStream& stream = streams_.get_stream(request.slot);
+    ShardStream& stream =
+        request.stream != nullptr ? *request.stream : streams_.get_stream(request.slot);
     // The window of a stream can be full of requests that wait for a slow one.
     const Duration running_time = request.state == State::kSent ? stream.get_shared_running_time()
                                                                 : stream.get_running_time();

@@ -112,6 +112,8 @@ class EndpointStream final : private Link::Receiver {
                      get_object_bytes(header));
     return part.size();
   }
+  // Asks the primary to end the stream after the replies of the requests that it has executed.
+  void request_drain() { send_item({.type = ItemType::kDrainStream}); }
   // `event` is kUnwatch, kEndOfInput or kClose.
   void send_event(ClientKey client, ClientEvent event);
   // Ends the request `tag` if it is blocked, with `failure` or else as if it had timed out.

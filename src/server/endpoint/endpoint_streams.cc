@@ -201,7 +201,7 @@ EndpointStreams::StreamIndex EndpointStreams::find_owner_index(const control::To
   return entry == indexes_by_shard_.end() ? kUnroutedIndex : entry->second;
 }
 
-// Both shards get a new stream: the source so that no request stays there while a later one of its
+// Both shards get a new stream: the source so that no request stays there when a later one of its
 // slot goes elsewhere, and the target so that its attempt is above that of every earlier send.
 void EndpointStreams::move_slots(SlotRange slots, const auto& select_index) {
   std::set<StreamIndex> changed_indexes;
@@ -211,10 +211,7 @@ void EndpointStreams::move_slots(SlotRange slots, const auto& select_index) {
     changed_indexes.insert({index, stream_indexes_.exchange_value(slot, index)});
     held_slots_.erase(slot);
   }
-  for (const StreamIndex index : changed_indexes) {
-    streams_[index]->restart_stream();
-    streams_[index]->wake_waiters();
-  }
+  for (const StreamIndex index : changed_indexes) streams_[index]->handle_slot_move();
   has_single_shard_ =
       stream_indexes_.get_value(0) != kUnroutedIndex && stream_indexes_.is_uniform();
 }

@@ -79,7 +79,7 @@ class EndpointStreams {
   // Makes each tick visit the channel. This must precede each request.
   void activate_channel(ActiveChannelHook& channel);
   // The result of a slot without a known owner never has an active stream. Each unanswered request
-  // that has been sent is on the active stream of its slot.
+  // that has been sent is on the active stream of its slot, or on one that drains.
   ShardStream& get_stream(Slot slot) const { return *streams_[stream_indexes_.get_value(slot)]; }
   bool has_single_shard() const { return has_single_shard_; }
   const std::shared_ptr<Origin>& get_origin() const { return origin_; }
@@ -104,6 +104,9 @@ class EndpointStreams {
   void wake_waiter(ChannelIndex index) const;
   std::uint64_t allocate_attempt() { return ++statistics_.stream_count; }
   void schedule_update();
+  void add_draining_stream() { ++draining_stream_count_; }
+  void remove_draining_stream() { --draining_stream_count_; }
+  bool has_draining_stream() const { return draining_stream_count_ > 0; }
   void suspect_node(const std::string& node_name) const;
   void handle_stream_end(ShardStream& stream, bool has_requests, LostNode lost_node);
   void handle_redirection(const ShardStream& source, const Redirection& redirection);
@@ -160,6 +163,7 @@ class EndpointStreams {
   Duration blocked_tick_time_{};
   shard::ClientId last_client_id_ = 0;
   std::uint64_t ended_stream_count_ = 0;
+  std::size_t draining_stream_count_ = 0;
   MonotonicTime clock_time_;  // This corresponds to `time_`.
   Duration tick_time_{};
   std::optional<Duration> update_delay_;  // It is absent while no update is scheduled.

@@ -121,6 +121,10 @@ bool RelayedStream::handle_item(const Item& item) {
     return receive_request(item);
   }
   if (item.type == ItemType::kEndpointContext) return define_context(item);
+  if (item.type == ItemType::kDrainStream) {
+    end_after_replies();
+    return true;
+  }
   return item.type == ItemType::kClientEvent ? receive_event(item) : receive_acknowledgement(item);
 }
 

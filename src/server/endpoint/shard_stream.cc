@@ -17,6 +17,7 @@ constexpr Duration kSuspicionDuration = 2s;
 constexpr Duration kStaggerInterval = 40ms;
 constexpr Duration kUrgentRetryInterval = 2ms;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kMaxDrainDuration = 150ms;
 constexpr Duration kWatchDuration = 500ms;
 constexpr Duration kMaxWatchDelay = 1s;
 constexpr Duration kMaxAcknowledgementDelay = 1s;
@@ -221,6 +222,21 @@ void ShardStream::restart_stream() {
   deactivate_relay();
 }
 
+void ShardStream::handle_slot_move() {
+  follows_slot_move_ = true;
+  drain_stream();
+  wake_waiters();
+}
+
+void ShardStream::drain_stream() {
+  if (accepting_stream_ == nullptr) return;
+  if (request_count_ == 0) return restart_stream();
+  streams_.schedule_update();
+  streams_.add_draining_stream();
+  drain_start_time_ = streams_.get_time();
+  std::exchange(accepting_stream_, nullptr)->request_drain();
+}
+
 bool ShardStream::is_suspect(const Relay& relay) const {
   return streams_.get_time() < relay.suspicion_end_time;
 }
@@ -260,8 +276,9 @@ void ShardStream::detect_silence() {
 }
 
 void ShardStream::update_relays() {
-  if (stream_ != nullptr) detect_silence();
   const Duration now = streams_.get_time();
+  if (is_draining() && now - drain_start_time_ >= kMaxDrainDuration) deactivate_relay();
+  if (stream_ != nullptr) detect_silence();
   const bool is_searching = active_relay_ == nullptr || is_suspect(*active_relay_);
   search_start_time_ =
       is_searching ? std::optional(search_start_time_.value_or(now)) : std::nullopt;
@@ -272,7 +289,9 @@ void ShardStream::update_relays() {
     if (relay.get() == active_relay_) {
       if (!is_searching) remaining_count = 0;
     } else if (relay->is_open() && (is_searching || remaining_count > 0)) {
-      if (is_searching || may_leave_relay(*relay)) return activate_relay(*relay);
+      if (!is_searching && may_leave_relay(*relay)) drain_stream();
+      if (follows_slot_move_ && streams_.has_draining_stream()) return;
+      if (is_searching || stream_ == nullptr) return activate_relay(*relay);
       remaining_count = 0;
     } else if (remaining_count > 0 && (tries_suspects || !is_suspect(*relay))) {
       relay->try_open_stream();
@@ -293,7 +312,8 @@ bool ShardStream::may_leave_relay(const Relay& better_relay) const {
 void ShardStream::activate_relay(Relay& relay) {
   if (active_relay_ != nullptr) deactivate_relay();
   active_relay_ = &relay;
-  stream_ = &*relay.stream;
+  stream_ = accepting_stream_ = &*relay.stream;
+  follows_slot_move_ = false;
   attempt_ = streams_.allocate_attempt();
   received_count_ = stream_->get_received_count();
   silence_start_time_ = probe_time_ = streams_.get_time();
@@ -304,7 +324,8 @@ void ShardStream::activate_relay(Relay& relay) {
 
 void ShardStream::deactivate_relay(LostNode lost_node) {
   std::exchange(active_relay_, nullptr)->stream.reset();
-  stream_ = nullptr;
+  if (is_draining()) streams_.remove_draining_stream();
+  stream_ = accepting_stream_ = nullptr;
   attempt_ = 0;
   contexts_.clear();
   unacknowledged_contexts_.clear();
@@ -317,7 +338,7 @@ void ShardStream::deactivate_relay(LostNode lost_node) {
 std::optional<Duration> ShardStream::get_update_delay() const {
   if (relays_.empty()) return std::nullopt;
   if (stream_ == nullptr) return is_unavailable() ? kRetryInterval : kUrgentRetryInterval;
-  if (search_start_time_ && request_count_ > 0) return kUrgentRetryInterval;
+  if (is_draining() || (search_start_time_ && request_count_ > 0)) return kUrgentRetryInterval;
   const bool is_settled = !search_start_time_ && active_relay_ == relays_.front().get();
   return is_settled && unacknowledged_contexts_.empty() ? std::nullopt
                                                         : std::optional(kRetryInterval);

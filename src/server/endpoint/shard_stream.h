@@ -36,6 +36,8 @@ class ShardStream {
 
   // Returns null while no stream is active.
   EndpointStream* find_stream() const { return stream_; }
+  // Returns null also while the active stream drains, and so takes no further request.
+  EndpointStream* find_accepting_stream() const { return accepting_stream_; }
   // Returns 0 while no stream is active.
   std::uint64_t get_attempt() const { return attempt_; }
   // Returns whether no stream has been active for as long as a request may wait.
@@ -72,8 +74,11 @@ class ShardStream {
 
   // `route` is null if the shard has been removed.
   void set_route(const control::ShardRoute* route, const control::CopyAddress* gateway);
-  // Ends the active stream, so that the next has a higher attempt.
+  // Ends the active stream at once. The next has a higher attempt.
   void restart_stream();
+  // The shard has gained or lost slots. Its active stream drains, and the next becomes active only
+  // when no shard's stream does.
+  void handle_slot_move();
   // Another shard's relay on `node_name` is silent.
   void suspect_node(const std::string& node_name);
   // The origin of the context has ended, so the shard may forget it.
@@ -105,10 +110,14 @@ class ShardStream {
   void detect_silence();
   bool is_suspect(const Relay& relay) const;
   bool may_leave_relay(const Relay& better_relay) const;
+  // Lets the primary send its replies, and their messages, before the active stream ends.
+  void drain_stream();
+  bool is_draining() const { return stream_ != accepting_stream_; }
   void activate_relay(Relay& relay);
   void deactivate_relay(LostNode lost_node = 0);
 
   EndpointStream* stream_ = nullptr;
+  EndpointStream* accepting_stream_ = nullptr;
   std::uint64_t attempt_ = 0;
   std::size_t request_count_ = 0;  // These are unanswered on `stream_`.
   std::vector<ContextState> contexts_;
@@ -121,6 +130,8 @@ class ShardStream {
   // Since this time, no relay has been both active and unsuspected.
   std::optional<Duration> search_start_time_;
   Duration interruption_time_;  // This is when the last active stream ended.
+  Duration drain_start_time_{};
+  bool follows_slot_move_ = false;
   std::uint64_t received_count_ = 0;
   Duration
       silence_start_time_{};  // This is when `received_count_` last changed, or no reply was due.

@@ -119,6 +119,7 @@ enum class ItemType : std::uint8_t {
   // `payload` is the ClientEventDetails of the client `value`. `sequence` is a tag or a stamp.
   kClientEvent,
   kOriginAcknowledgement,  // `payload` is the shard::Acknowledgement of the context `value`.
+  kDrainStream,  // The primary executes nothing further, and sends kStreamEnd after its replies.
   // `value` bytes of large replies have arrived. `payload` is a ReplyCredit.
   kReplyCredit,
 

@@ -126,6 +126,20 @@ TEST_F(EndpointChannelTest, RequestDoesNotOvertakeAnEarlierOneOfItsMovedSlot) {
   EXPECT_THAT(list_requests(1), ElementsAre("SET b 1", "SET b 2"));
 }
 
+TEST_F(EndpointChannelTest, MoveWaitsBrieflyForTheRepliesOfTheSource) {
+  client_.send_commands({"SET b 1", "SET b 2"});
+  ScriptedStream& source = get_stream(0);
+  source.delays_drain = true;
+  move_key("b", 1);
+  client_.send_commands({"SET b 3"});
+  endpoint_.advance_time(50ms);
+  EXPECT_THAT(list_requests(1), IsEmpty());
+  source.send_reply("+first");
+  endpoint_.advance_time(150ms);
+  EXPECT_THAT(client_.take_replies(), ElementsAre("first"));
+  EXPECT_THAT(list_requests(1), ElementsAre("SET b 2", "SET b 3"));
+}
+
 TEST_F(EndpointChannelTest, CrashedRelayIsReplacedAtOnce) {
   client_.send_commands({"INCR b"});
   EXPECT_EQ(get_stream(0).node_name, "a");
