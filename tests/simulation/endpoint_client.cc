@@ -76,7 +76,8 @@ void EndpointClient::schedule_batch() {
 void EndpointClient::send_batch() {
   if (!workload_.is_running) {
     const std::optional<std::size_t> tag_index = checker_.find_undrained_tag();
-    if (tag_index && is_idle()) send_pop(*tag_index, /*may_block=*/false);
+    if (tag_index && is_idle() && !workload_.allows_data_loss)
+      send_pop(*tag_index, /*may_block=*/false);
     return;
   }
   std::size_t tag_index = scheduler_.draw_index(kTagCount);
@@ -178,6 +179,8 @@ void EndpointClient::handle_reply(const resp::Reply& reply) {
     return scheduler_.report_violation("a request of kind {} got {:.80}",
                                        std::to_underlying(request.kind), resp::format_reply(reply));
   }
+  if (request.kind == Kind::kIncrement) last_write_time_ = scheduler_.get_time();
+  if (workload_.allows_data_loss) return;
   record_outcome(request, RequestOutcome::kExecuted);
   if (request.kind == Kind::kIncrement || request.kind == Kind::kCounterRead) {
     check_counter(request.tag_index, parse_value(reply), request.kind == Kind::kIncrement);
@@ -205,6 +208,7 @@ RequestOutcome EndpointClient::classify_error(std::string_view error) {
 }
 
 void EndpointClient::record_outcome(const Request& request, RequestOutcome outcome) {
+  if (workload_.allows_data_loss) return;
   if (request.kind == Kind::kRegisterWrite)
     checker_.finish_write(writer_index_, request.number, outcome);
   if (request.kind == Kind::kPush) checker_.finish_push(request.number, outcome);
@@ -227,7 +231,6 @@ void EndpointClient::check_counter(std::size_t tag_index, std::int64_t value, bo
   reach_injection_point("simulation_endpoint_counter_checked");
   counter.abandoned_count -= std::max<std::int64_t>(value - expected_value - uncertain_count, 0);
   counter.value = value;
-  if (is_increment) last_write_time_ = scheduler_.get_time();
 }
 
 void EndpointClient::check_register(const Request& request, std::size_t number) {

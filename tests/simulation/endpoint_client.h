@@ -22,6 +22,7 @@ struct EndpointWorkload {
   // If this is set, its clients replace the EndpointClients.
   slot_check::SlotWorkload* slot_workload = nullptr;
   bool is_running = true;
+  bool allows_data_loss = false;  // The values of the replies are then not checked.
   // The clients of the nodes and routers with these names must get no error.
   std::set<std::string> unaffected_names;
   std::size_t client_count = 0;

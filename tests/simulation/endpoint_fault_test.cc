@@ -11,7 +11,7 @@ namespace {
 enum class Access : std::uint8_t { kDirect, kRouted };
 enum class Workload : std::uint8_t { kCounters, kSlot };
 
-template <Access kAccess, Workload kWorkload>
+template <Access kAccess, Workload kWorkload, DoubleFault kDoubleFault = DoubleFault::kNone>
 RunResult run_random_faults(std::uint64_t seed) {
   const auto make_application = [](Cluster& cluster) {
     Scheduler& scheduler = cluster.get_scheduler();
@@ -27,7 +27,7 @@ RunResult run_random_faults(std::uint64_t seed) {
     return application;
   };
   threshold_seed = seed % 2 == 0 ? 0 : seed;
-  RunResult result = run_with_faults(seed, make_application, DoubleFault::kNone,
+  RunResult result = run_with_faults(seed, make_application, kDoubleFault,
                                      /*data_node_count=*/seed % 5 == 4 ? 9 : 0);
   threshold_seed = 0;
   return result;
@@ -221,6 +221,11 @@ TEST(RouterFaults, RequestsExecuteOnceAndInOrder) {
 
 TEST(RouterFaults, KeysOfOneSlotAreLinearizable) {
   expect_seeds_pass({.first = 0, .count = 2}, run_random_faults<kRouted, kSlot>);
+}
+
+TEST(RouterFaults, CopiesHaveEqualOutcomesAfterAForcedRecovery) {
+  expect_seeds_pass({.first = 0, .count = 2},
+                    run_random_faults<kRouted, kCounters, DoubleFault::kTwoWipedDisks>);
 }
 
 TEST(RouterFaults, FailureOfTheEndpointCausesNoError) {

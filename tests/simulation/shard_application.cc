@@ -503,7 +503,7 @@ void ShardApplication::deliver_move_message(ShardId shard_id, const std::string&
 
 // A forced recovery can discard the record of a move, and so leave a slot without an owner.
 bool ShardApplication::is_available() {
-  if (endpoint_workload_) {
+  if (endpoint_workload_ && !(is_data_loss_allowed_ && moves_slots_)) {
     return std::ranges::all_of(list_endpoint_clients(), [this](const ClientGroup* clients) {
       return clients->has_written_since(faults_end_time_);
     });
@@ -529,10 +529,9 @@ std::vector<const ClientGroup*> ShardApplication::list_endpoint_clients() {
 
 bool ShardApplication::have_endpoints_converged() {
   EndpointChecker& checker = endpoint_workload_->checker;
-  if (!std::ranges::all_of(list_endpoint_clients(), &ClientGroup::is_idle) ||
-      checker.find_undrained_tag()) {
-    return false;
-  }
+  if (!std::ranges::all_of(list_endpoint_clients(), &ClientGroup::is_idle)) return false;
+  if (is_data_loss_allowed_) return true;
+  if (checker.find_undrained_tag()) return false;
   checker.check_lost_elements();
   return true;
 }
@@ -562,7 +561,7 @@ bool ShardApplication::has_converged() {
       if (has_layer_that_is_never_merged(shard.get_database()))
         report(*node, "a value has changes that nothing merges");
       if (shard.get_outcomes().encode_state() != primary.get_outcomes().encode_state())
-        report(*node, "a copy's outcomes differ from the primary's");
+        cluster_.get_scheduler().report_violation("the outcomes of {} differ", node->get_name());
       if (!uses_gateways()) continue;
       const server::Gateway& gateway = copy.get_port().get_gateway();
       if (gateway.has_clients() && !gateway.is_active()) return false;

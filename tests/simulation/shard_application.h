@@ -57,7 +57,10 @@ class ShardApplication final : public Application {
   bool supports_previous_version() const override { return !endpoint_workload_; }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
-  void allow_data_loss() override { is_data_loss_allowed_ = true; }
+  void allow_data_loss() override {
+    is_data_loss_allowed_ = true;
+    if (endpoint_workload_) endpoint_workload_->allows_data_loss = true;
+  }
   void handle_faults_ended() override {
     faults_end_time_ = cluster_.get_scheduler().get_time();
     remaining_expiry_crash_count_ = 0;
