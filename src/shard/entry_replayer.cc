@@ -1,10 +1,13 @@
 #include "shard/entry_replayer.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/injection.h"
 #include "log/protocol/entry_time.h"
 #include "shard/outcome_keeper.h"
 #include "shard/record.h"
 #include "store/key_prefetcher.h"
+#include "store/types/memory.h"
 
 namespace keelkv::shard {
 namespace {
@@ -22,6 +25,7 @@ void EntryReplayer::prefetch_entries(store::Database& database, std::string_view
     database.reset_replay_work();
   if (applied_lsn < prefetched_lsn_) return;
   store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
+  boost::container::static_vector<const OriginEntry*, kMaxPrefetchedRecordCount> origins;
   prefetched_lsn_ = applied_lsn;
   while (const std::optional<log::EntryView> entry = log::parse_entry(entries)) {
     if (entry->get_last_lsn() - applied_lsn > kMaxPrefetchedRecordCount) break;
@@ -29,6 +33,11 @@ void EntryReplayer::prefetch_entries(store::Database& database, std::string_view
     entries.remove_prefix(entry->bytes.size());
     entry->for_each_record([&](Lsn, std::string_view record) {
       const DecodedRecord decoded = decode_record(record);
+      if (!decoded.origin_receipt.empty() && origins.size() < origins.capacity()) {
+        const OriginEntry* const origin = outcomes_.get_table().find_origin_at(
+            OriginReceiptReader(decoded.origin_receipt).read_origin_index());
+        if (origin != nullptr) store::prefetch_bytes(origins.emplace_back(origin), sizeof(*origin));
+      }
       const auto* const body = decoded.find_body<EffectsRecord>();
       if (body == nullptr) return;
       const std::optional<store::KeyLookup> lookup = store::peek_first_lookup(body->effects);
@@ -36,6 +45,7 @@ void EntryReplayer::prefetch_entries(store::Database& database, std::string_view
     });
   }
   prefetcher.prefetch_all();
+  for (const OriginEntry* origin : origins) origin->stored_replies.prefetch_ends();
 }
 
 Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::EntryView& entry,

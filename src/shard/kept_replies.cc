@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/threshold.h"
+#include "store/types/memory.h"
 
 namespace keelkv::shard {
 namespace {
@@ -13,6 +14,7 @@ constexpr Threshold kMaxKeptBytes{"kept_reply_bytes", 1 * kMiB, 64, 4 * kKiB};
 // Beyond this, a lost reply that precedes a write is refused in a resend, which is still safe.
 constexpr std::size_t kMaxEvictedClientCount = 64 * kKiB;
 constexpr std::size_t kMinBucketCount = 16;
+constexpr std::size_t kTypicalReplyBytes = 320;
 
 }  // namespace
 
@@ -26,16 +28,14 @@ void KeptReplies::keep_reply(const RequestIdentity& request, std::string_view re
   if (reply.size() > kMaxCarriedBytes) [[unlikely]] {
     reply = {};
   }
-  const Sequence sequence = get_end_sequence();
-  Entry& entry = entries_.get_tail().emplace_back(make_reply_header(request, reply), 0,
-                                                  first_offset_ + bytes_.size());
+  Entry& entry = entries_.get_tail().emplace_back();
+  entry.header = make_reply_header(request, reply);
   entry.header.outcome = outcome;
+  entry.offset = first_offset_ + bytes_.size();
   bytes_.get_tail().append(reply);
-  if (entries_.size() > buckets_.size()) [[unlikely]] {
-    buckets_.assign(std::max(kMinBucketCount, 2 * buckets_.size()), 0);
-    for (Sequence earlier = first_sequence_; earlier < sequence; ++earlier) link_entry(earlier);
-  }
-  link_entry(sequence);
+  // The path's next reply follows those of many other paths.
+  store::prefetch_bytes(entries_.data() + entries_.size(), 2 * sizeof(Entry));
+  store::prefetch_bytes(bytes_.data() + bytes_.size(), kTypicalReplyBytes);
   while (bytes_.size() + (entries_.size() * sizeof(Entry)) > kMaxKeptBytes.get()) [[unlikely]] {
     evict_oldest();
   }
@@ -47,10 +47,18 @@ KeptReplies::Sequence& KeptReplies::get_bucket(ClientId client_id, Slot slot, bo
   return buckets_[hash >> std::countl_zero(buckets_.size() - 1)];
 }
 
-void KeptReplies::link_entry(Sequence sequence) {
-  Entry& entry = get_entry(sequence);
-  entry.previous_in_bucket = std::exchange(
-      get_bucket(entry.header.client_id, entry.header.slot, entry.header.spans_slots), sequence);
+void KeptReplies::link_new_entries() {
+  if (entries_.size() > buckets_.size()) [[unlikely]] {
+    buckets_.assign(std::max(kMinBucketCount, std::bit_ceil(entries_.size())), 0);
+    first_unlinked_sequence_ = 0;
+  }
+  for (Sequence sequence = std::max(first_unlinked_sequence_, first_sequence_);
+       sequence < get_end_sequence(); ++sequence) {
+    Entry& entry = get_entry(sequence);
+    entry.previous_in_bucket = std::exchange(
+        get_bucket(entry.header.client_id, entry.header.slot, entry.header.spans_slots), sequence);
+  }
+  first_unlinked_sequence_ = get_end_sequence();
 }
 
 void KeptReplies::remove_oldest(std::size_t entry_count) {
@@ -90,6 +98,7 @@ void KeptReplies::select_entries(const RequestIdentity& request,
                                  const Acknowledgement& acknowledgement) {
   selection_.clear();
   if (entries_.empty()) return;
+  link_new_entries();
   Sequence sequence = get_bucket(request.client_id, request.slot, request.spans_slots);
   while (sequence >= first_sequence_) {
     Entry& entry = get_entry(sequence);

@@ -46,7 +46,8 @@ class KeptReplies {
   Sequence get_end_sequence() const { return first_sequence_ + entries_.size(); }
   // A client's requests that span slots share one chain.
   Sequence& get_bucket(ClientId client_id, Slot slot, bool spans_slots);
-  void link_entry(Sequence sequence);
+  // Only a pipelined write needs the chains, so they are extended just before it.
+  void link_new_entries();
   void remove_oldest(std::size_t entry_count);
   void evict_oldest();
   // Fills `selection_` with the entries that the receipt of `request` needs, the newest first.
@@ -58,6 +59,7 @@ class KeptReplies {
   std::uint64_t first_offset_ = 0;
   // Each chain descends, and ends below `first_sequence_`, so a removal need not unlink anything.
   std::vector<Sequence> buckets_;
+  Sequence first_unlinked_sequence_ = 0;
   // This has the highest stamp of each client's replies that were dropped before they were
   // acknowledged or carried.
   absl::flat_hash_map<ClientId, Stamp> evicted_stamps_;

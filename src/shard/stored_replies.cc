@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "store/types/memory.h"
+
 namespace keelkv::shard {
+
+void StoredReplies::prefetch_ends() const {
+  store::prefetch_bytes(bytes_.data(), 2 * store::kCacheLineBytes);
+  store::prefetch_bytes(bytes_.data() + bytes_.size(), 2 * store::kCacheLineBytes);
+}
 
 void StoredReplies::remove_oldest(Stamp end_stamp) {
   std::size_t byte_count = 0;

@@ -26,6 +26,8 @@ class StoredReplies {
   void add_reply(const ReplyHeader& header, std::string_view reply) {
     bytes_.get_tail().append(reinterpret_cast<const char*>(&header), sizeof(header)).append(reply);
   }
+  // Prefetches what the next add_reply() and remove_oldest() access.
+  void prefetch_ends() const;
   // Stops at the first reply that is not below `end_stamp`, so a few lower ones may remain.
   void remove_oldest(Stamp end_stamp);
   void remove_if(absl::FunctionRef<bool(const ReplyHeader&)> predicate);
