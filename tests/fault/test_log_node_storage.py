@@ -1,7 +1,6 @@
 """Log nodes crash at each step of their file handling, and repair damaged files from each other."""
 
 import random
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -278,39 +277,6 @@ def test_segment_that_is_damaged_on_every_node_is_rebuilt_from_its_intact_entrie
         wait_until(lambda: read_metric(cluster, node, "repaired_segments_total"), f"{node} repairs")
     rebuild_from(cluster, "log-a1")
     check_keys(cluster)
-
-
-@pytest.mark.soak  # Recycling needs 2 MiB/s of appends, and an eighth of the disk free.
-def test_log_is_replayed_from_recycled_segments(start_cluster):
-    cluster = start_cluster(settings={"snapshots.min_log_size": "1024GiB"})
-
-    def count_spare_files():
-        return len(list_files(cluster, "log-b1", "spare-*"))
-
-    def write_until(condition, description):
-        def write_and_check():
-            with cluster.create_client() as client:
-                for index in range(200):
-                    client.execute("SET", "filler", make_value(index) * 4)
-            return condition()
-
-        wait_until(write_and_check, description, timeout_s=120)
-
-    write_until(lambda: len(list_files(cluster, "log-b1", "segment-*")) > 8, "segments fill")
-    with ThreadPoolExecutor() as executor:
-        snapshot = executor.submit(cluster.run_cluster, "snapshot")
-        write_until(lambda: count_spare_files() > 4, "trimmed segments become spare files")
-        snapshot.result()
-    spare_count = count_spare_files()
-    write_until(lambda: count_spare_files() <= spare_count - 2, "spare files become segments")
-    write_keys(cluster)
-    cluster.wait_until_replicated()
-    cluster.kill_nodes(*DATA_NODES, *LOG_NODES)
-    assert count_spare_files() > 0
-    cluster.start_nodes(*LOG_NODES, "data-b1")
-    check_keys(cluster)
-    wait_until(lambda: count_spare_files() == 0, "the spare files are deleted")
-    assert not any(read_metric(cluster, node, "repaired_segments_total") for node in LOG_NODES)
 
 
 def test_log_node_dies_before_it_adopts_a_repaired_segment(start_cluster):

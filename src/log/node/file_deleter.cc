@@ -21,28 +21,11 @@ constexpr Duration kStepGrowthPeriod = 20s;
 
 void FileDeleter::delete_file(std::string name) {
   thread_.submit([this, name = std::move(name), request_time = MonotonicClock::now()] {
-    const std::optional<std::string> remaining_name =
-        recycler_ == nullptr || is_urgent_ ? name : recycler_->recycle_file(name);
-    // A quota has to forget a file that the recycler has renamed.
-    if (remaining_name != name) std::ignore = file_system_.remove_file(name);
-    if (remaining_name) delete_now(*remaining_name, request_time);
+    const Status status = shrink_and_remove(name, request_time);
+    if (!status && status.error().code != ErrorCode::kNotFound) {
+      log_error("{} stays until the next start: {}", name, status.error().message);
+    }
   });
-}
-
-void FileDeleter::limit_spare_files(std::uint64_t byte_count) {
-  if (!recycler_->set_max_spare_bytes(byte_count) || is_limiting_spare_files_.exchange(true)) return;
-  thread_.submit([this] {
-    while (const std::optional<std::string> name = recycler_->take_excess_file())
-      delete_now(*name, MonotonicClock::now());
-    is_limiting_spare_files_ = false;
-  });
-}
-
-void FileDeleter::delete_now(const std::string& name, MonotonicTime request_time) {
-  const Status status = shrink_and_remove(name, request_time);
-  if (!status && status.error().code != ErrorCode::kNotFound) {
-    log_error("{} stays until the next start: {}", name, status.error().message);
-  }
 }
 
 Status FileDeleter::shrink_and_remove(const std::string& name, MonotonicTime request_time) {

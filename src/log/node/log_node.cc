@@ -40,8 +40,6 @@ constexpr std::size_t kSnapshotRequestBytes = 128 * kKiB;
 constexpr std::size_t kRebuildRequestBytes = kMiB;
 constexpr std::size_t kMaxWritebackThreadCount = 8;
 constexpr double kLoadBytesPerSecond = 2 * kMiB;
-// Spare segments cover at most this time of appends. The logs of many shards are trimmed together.
-constexpr double kMaxSpareSeconds = 600;
 constexpr Duration kShutdownTimeout = 5s;
 
 void start_thread(const char* name, std::function<void()> function) {
@@ -146,25 +144,11 @@ class LogNode final : private ProtocolHandler {
                                .is_space_low = statistics.is_space_low()});
     deleter_->set_min_rate(snapshot_rate_.get_peak_append_rate() * 3 / 2);
     resources_->is_under_load = snapshot_rate_.get_append_rate() >= kLoadBytesPerSecond;
-    deleter_->limit_spare_files(compute_max_spare_bytes(statistics));
     storage_->record_activity(MonotonicClock::now());
     storage_->tick();
     if (storage_->get_cluster_version() >= kOldestClusterVersion) return;
     if (const auto old_node = context_.versions->find_unsupported_node(MonotonicClock::now()))
       refuse_upgrade(*old_node);
-  }
-
-  // Spare segments take no space that anything else may need soon. A quota would not count them,
-  // and release 0.4 would never delete them.
-  std::uint64_t compute_max_spare_bytes(const StorageStatistics& statistics) const {
-    const DiskSpace& space = statistics.space;
-    const std::uint64_t kept_bytes = std::max(space.total_bytes / 8, 4 * statistics.headroom_bytes);
-    if (!resources_->is_under_load || space.free_bytes <= kept_bytes || node_.max_disk_bytes != 0 ||
-        storage_->get_cluster_version() < ClusterVersion::k4) {
-      return 0;
-    }
-    return std::min(space.free_bytes - kept_bytes,
-                    static_cast<std::uint64_t>(kMaxSpareSeconds * snapshot_rate_.get_append_rate()));
   }
 
   // The directory keeps its format version, so the release of `old_node` can open it again.
@@ -176,13 +160,12 @@ class LogNode final : private ProtocolHandler {
 
   Status open_storage() {
     KEELKV_ASSIGN_OR_RETURN(directory_, open_data_directory(node_.directory));
-    recycler_.emplace(*directory_, node_.directory);
     const std::uint64_t max_bytes = node_.max_disk_bytes;
     KEELKV_ASSIGN_OR_RETURN(file_system_,
-                            apply_quota(*recycler_, max_bytes != 0 ? max_bytes : UINT64_MAX));
+                            apply_quota(*directory_, max_bytes != 0 ? max_bytes : UINT64_MAX));
     KEELKV_ASSIGN_OR_RETURN(
         proof_, map_restart_proof({configuration_.cluster.name, node_.name, node_.directory}));
-    deleter_.emplace(*file_system_, &*recycler_);
+    deleter_.emplace(*file_system_);
     auto storage = DiskStorage::open(*file_system_, executor_, *proof_, make_storage_options());
     if (!storage) {
       return make_error(storage.error().code, "cannot open {:?}: {}", node_.directory.native(),
@@ -190,10 +173,6 @@ class LogNode final : private ProtocolHandler {
     }
     storage_ = *std::move(storage);
     context_.versions->require_cluster_version(storage_->get_cluster_version());
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_->list_files());
-    for (const std::string& name : names) {
-      if (SegmentRecycler::is_spare_file_name(name)) deleter_->delete_file(name);
-    }
     return {};
   }
 
@@ -434,7 +413,6 @@ class LogNode final : private ProtocolHandler {
   const io::PeerContext context_;
   io::EventLoop loop_;
   std::unique_ptr<FileSystem> directory_;
-  std::optional<SegmentRecycler> recycler_;
   std::unique_ptr<FileSystem> file_system_;
   std::optional<FileDeleter> deleter_;
   std::shared_ptr<RestartProof> proof_;

@@ -112,10 +112,8 @@ std::string get_snapshot_file_name(ShardId shard, std::uint64_t file_id) {
   return fmt::format("{}{}-{:016x}", kSnapshotPrefix, shard, file_id);
 }
 
-bool is_segment_file_name(std::string_view name) { return name.starts_with(kSegmentPrefix); }
-
 bool is_segment_or_snapshot_file_name(std::string_view name) {
-  return is_segment_file_name(name) || name.starts_with(kSnapshotPrefix);
+  return name.starts_with(kSegmentPrefix) || name.starts_with(kSnapshotPrefix);
 }
 
 }  // namespace keelkv::log

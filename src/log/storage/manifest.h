@@ -117,7 +117,6 @@ inline Status make_fatal(Status status) {
 
 std::string get_segment_file_name(ShardId shard, std::uint64_t file_id);
 std::string get_snapshot_file_name(ShardId shard, std::uint64_t file_id);
-bool is_segment_file_name(std::string_view name);
 bool is_segment_or_snapshot_file_name(std::string_view name);
 
 }  // namespace keelkv::log
