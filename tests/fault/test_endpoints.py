@@ -2,7 +2,7 @@
 
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from threading import Event
 
 import pytest
@@ -10,6 +10,7 @@ import pytest
 from harness import ENDPOINT_KINDS, KEELKV_INSTRUMENTED, SITES, Connection, wait_until
 from harness.cluster_client import find_key_in_slots
 from harness.info import read_info
+from harness.limits import MIB, check_peak_memory
 from harness.metrics import get_metrics_address, read_metrics
 from harness.resp import encode_command
 
@@ -18,6 +19,7 @@ pytestmark = pytest.mark.prefers_memory
 ENDPOINT_NODE = "data-a1"
 # The timeout is long, so that a loaded machine cannot turn a slow failover into an error.
 LONG_TIMEOUT = {"server.write_timeout": "20s"}
+DISCONNECTIONS = "client_output_buffer_limit_disconnections"
 TAGS = ["{" + find_key_in_slots(range(first, first + 512)) + "}" for first in range(0, 16384, 2800)]
 
 
@@ -256,6 +258,24 @@ def test_endpoint_without_a_primary_tells_sent_writes_from_unsent_ones(cluster):
         assert {reply.code for reply in replies} == {"UNAVAILABLE"}
         cluster.start_nodes("b", "c")
         wait_until(lambda: client.execute_pipeline([("GET", "other")]) == [None], "reads succeed")
+
+
+@pytest.mark.soak
+def test_clients_that_do_not_read_stay_within_the_memory_limit(start_cluster):
+    settings = {"data_nodes.max_memory": "512MiB", **LONG_TIMEOUT}
+    cluster = start_cluster(shard_count=12, settings=settings)
+    value, keys = "x" * 1_000_000, [f"key{index}" for index in range(60)]
+    with cluster.connect_to_endpoint() as client, ExitStack() as cleanup:
+        client.execute_pipeline([("SET", key, value) for key in keys])
+        requests = b"".join(encode_command("GET", key) for key in keys) * 50
+        for _ in range(60):
+            cleanup.enter_context(Connection(client.address)).socket.sendall(requests)
+        wait_until(
+            lambda: int(read_info(client, "stats")[DISCONNECTIONS]) >= 20,
+            "clients are disconnected",
+        )
+        assert client.execute_pipeline([("STRLEN", key) for key in keys]) == [len(value)] * 60
+    check_peak_memory(cluster, 512 * MIB)
 
 
 @pytest.mark.parametrize("site", ["b", "c"])

@@ -252,14 +252,18 @@ void ClientConnection::update_flow_control(bool is_input_exhausted) {
     watch_output_stall();
   }
   const std::size_t forwarded_bytes = channel_ ? channel_->get_buffered_bytes() : 0;
+  // An endpoint has passed the whole pipeline on, and each shard may still send a window of
+  // replies.
+  const bool expects_replies =
+      endpoint_channel_ != nullptr && pending_requests_.get_request_count() > 1;
   const BufferUsage usage{
       .input_bytes = get_input().get_size(),
       .unsent_bytes = get_unsent_bytes(),
       .other_bytes = get_block_bytes() + get_subscription_bytes() + forwarded_bytes,
       .socket_bytes = socket_queued_bytes_,
       .pipeline_bytes = std::min(forwarded_bytes, kMaxForwardedRequestBytes),
-      .has_waiting_requests = has_waiting_requests(),
-      .has_pushed_output = has_pushed_output_};
+      .has_waiting_requests = has_waiting_requests() || expects_replies,
+      .has_pushed_output = expects_replies || has_pushed_output_};
   if (get_buffers().needs_update(usage.get_total_bytes())) [[unlikely]] {
     account_buffers(usage);
   }

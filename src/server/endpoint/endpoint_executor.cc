@@ -4,6 +4,8 @@ namespace keelkv::server {
 namespace {
 
 constexpr std::size_t kMaxPooledSessionCount = 16;
+// One client's huge reply delays no other.
+constexpr std::size_t kMinThrottlingClientCount = 3;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ void EndpointExecutor::update() {
 void EndpointExecutor::remove_ended_parts() {
   discarded_sessions_.clear();
   absl::erase_if(streams_, [](const auto& entry) { return !entry.second->remove_ended_parts(); });
+  update_throttle();
 }
 
 void EndpointExecutor::apply_users() {
@@ -66,6 +69,19 @@ void EndpointExecutor::send_final_replies() {
 void EndpointExecutor::send_all_backlogs(bool must_send_all) {
   has_backlogs_ = false;
   for (const auto& [index, stream] : streams_) stream->send_backlogs(must_send_all);
+  update_throttle();
+}
+
+void EndpointExecutor::update_throttle() {
+  const MemoryBudget* const budget = get_port().get_context().memory_budget;
+  std::size_t client_count = 0;
+  if (budget != nullptr && budget->is_exhausted(MemoryUse::kWrite)) {
+    for (const auto& [index, stream] : streams_) client_count += stream->get_sending_client_count();
+  }
+  if (!std::exchange(is_throttled_, client_count >= kMinThrottlingClientCount) || is_throttled_)
+    return;
+  shared_session_.wake();
+  for (EndpointSession& session : own_sessions_) session.wake();
 }
 
 void EndpointExecutor::assign_session(RelayedClient& client) {

@@ -57,6 +57,10 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
       send_all_backlogs(/*must_send_all=*/false);
     }
   }
+  // Returns whether the large replies of several clients wait for their streams while the memory is
+  // short. Any request could add another, so none executes. Call the second after either changes.
+  bool is_throttled() const { return is_throttled_; }
+  void update_throttle();
   void add_acknowledgement_waiter() { has_acknowledgement_waiters_ = true; }
   void wake_acknowledgement_waiters();
   std::string& get_payload_buffer() { return payload_buffer_; }
@@ -76,6 +80,7 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
 
   PrimaryStream& primary_stream_;
   bool has_backlogs_ = false;
+  bool is_throttled_ = false;
   bool is_tick_due_ = false;
   bool has_ended_parts_ = false;
   bool has_acknowledgement_waiters_ = false;

@@ -146,6 +146,7 @@ void EndpointChannel::handle_reply_part(const ShardStream& stream, RequestTag ta
       if (requests_[*index].may_write) client_.abort();
       return;
     }
+    details.reply.reserve(std::min<std::size_t>(part.size() + following_bytes, kReplyWindowBytes));
   }
   details.reply.append(part);
   large_reply_bytes_ += part.size() + following_bytes;

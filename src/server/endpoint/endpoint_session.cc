@@ -71,12 +71,12 @@ bool EndpointSession::is_cancelled() const {
 bool EndpointSession::can_execute() const {
   if (has_pending_request() || is_output_full(/*socket_bytes=*/0)) return false;
   if (client_ == nullptr) [[likely]] {
-    return get_stream().is_serving() && !is_closed_;
+    return get_stream().is_serving() && !is_closed_ && !executor_.is_throttled();
   }
   // The attempt that consumes a slow request has no effect, and releases its memory.
   return get_executor().has_finished_slow_request() ||
-         (!follows_shared_reply_ && client_->has_credit() && !is_cancelled() &&
-          !has_abandoned_pop());
+         (!follows_shared_reply_ && client_->has_credit() && !executor_.is_throttled() &&
+          !is_cancelled() && !has_abandoned_pop());
 }
 
 void EndpointSession::handle_wakeup() {

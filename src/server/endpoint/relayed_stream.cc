@@ -280,6 +280,7 @@ void RelayedStream::send_unusual_reply(RelayedRequest& request, std::string_view
   if (client.backlog.empty()) sending_clients_.push_back(&client);
   const std::size_t offset = bytes.size() - reply.size();
   client.backlog.push_back({std::move(request), position, std::move(bytes), offset});
+  executor_.update_throttle();
   executor_.schedule_backlogs();
 }
 

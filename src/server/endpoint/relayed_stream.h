@@ -133,6 +133,7 @@ class RelayedStream : public LocalReferenceCount<RelayedStream> {
   // Returns false if the item violates the protocol.
   bool handle_item(const Item& item);
   // Sends the replies that wait for room. With `must_send_all`, it ignores the limits.
+  std::size_t get_sending_client_count() const { return sending_clients_.size(); }
   void send_backlogs(bool must_send_all = false);
   // Destroys the sessions and recorders that have ended. Call it outside of any turn. Returns false
   // if the whole stream has ended.
