@@ -24,7 +24,6 @@ void DefragmentationJob::run_step() {
   NodeContext& node = worker_.get_node();
   const auto port = worker_.get_ports().lower_bound(port_index_);
   if (port == worker_.get_ports().end()) {
-    node.defragmented_bytes += defragmenter_.take_moved_bytes();
     --node.defragmenting_worker_count;
     return;
   }
@@ -33,6 +32,7 @@ void DefragmentationJob::run_step() {
     store::Database* const database = shard->find_database();
     if (database == nullptr) return retry_timer_.start_after(kOffloadPollInterval);
     is_finished = !defragmenter_.run_step(*database);
+    node.defragmented_bytes += defragmenter_.take_moved_bytes();
   }
   port_index_ = port->first + (is_finished ? 1 : 0);
   schedule_step();
