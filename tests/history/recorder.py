@@ -89,11 +89,15 @@ class View:
         return next((row.addresses for row in self.topology if slot in row.slots), [])
 
 
+def is_refusal(command_name: object, error: ReplyError) -> bool:
+    """Returns whether `error` says that the command has had no effect."""
+    return error.code in REFUSAL_CODES or (command_name in BLOCKING_POPS and error.code == "UNBLOCKED")
+
+
 def classify_replies(request: Request, replies: list[Any]) -> tuple[Outcome, Any]:
     last_reply = replies[-1]
     if isinstance(last_reply, ReplyError):
-        is_blocking_pop = request.commands[-1][0] in BLOCKING_POPS
-        if last_reply.code in REFUSAL_CODES or (is_blocking_pop and last_reply.code == "UNBLOCKED"):
+        if is_refusal(request.commands[-1][0], last_reply):
             return Outcome.REFUSED, last_reply.message
         is_unknown = last_reply.code in UNKNOWN_OUTCOME_CODES
         return Outcome.UNKNOWN if is_unknown else Outcome.INVALID, last_reply.message

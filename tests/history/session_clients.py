@@ -9,7 +9,7 @@ from typing import Any
 
 from harness import SITES, ClusterClient, Connection, LocalCluster, ReplyError
 from harness.client_sites import get_site_addresses
-from history.recorder import REFUSAL_CODES
+from history.recorder import is_refusal
 from history.sequential_clients import RETRY_INTERVAL_S, ClientStopped, SequentialClient
 
 DIRECT = "direct"
@@ -146,7 +146,8 @@ def list_next_states(request: Request, reply: Any, states: set[SlotState]) -> se
         if reply.code == "UNCERTAIN":
             return states | {state for state, _ in results}
         # A pause can make any script or block exceed the time limit.
-        return states if reply.code in REFUSAL_CODES or "undone" in reply.message else set()
+        is_refused = is_refusal(request.commands[-1][0], reply) or "undone" in reply.message
+        return states if is_refused else set()
     if reply is None and request.commands[0][0] == "WATCH":
         return states
     return {state for state, expected in results if reply == expected}
