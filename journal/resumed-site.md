@@ -22,3 +22,18 @@ and the script `site_resumes_from_memory_images`, which lost the keys in 3 of 3 
 ## Cost
 
 While a site is down, a second site whose machines are all suspended for over 1 s stops its shards, unless a sole source exists or a copy in the third site has kept its connection.
+
+## A member without a time
+
+The script failed once on an overloaded machine. The leader sends no time that it doubts, and a member takes none just after a stall, so the image had never received one.
+Such a member reports no time while it honors a lease. The lease in an image has not ended on its own clock, but the candidate had other machines' evidence of its end, and elected without comparing any clocks.
+
+Delays around the end of the partition did not reproduce it in 34 runs. An image from the first second after the member's restart lost the keys in 4 of 8 runs, and also with release 0.4.0.
+
+| Option | Result |
+|---|---|
+| The member always reports its wall clock | Not built: one wrong wall clock would make both other members count as behind, and log nodes of release 0.4 would still report nothing. |
+| While a member is missing, one without a time counts as having missed time | Chosen. 0 of 30 runs lost the keys. |
+
+The cost is a wait for that lease, if a site fails within about a second after an unobserved member's restart.
+`Suspension.MemberWithoutTimeNeedsThirdMember` has the deliberate bug, and `site_resumes_from_images_without_time` is the script, which failed in 2 of 14 runs without the fix.

@@ -91,7 +91,9 @@ class View:
 
 def is_refusal(command_name: object, error: ReplyError) -> bool:
     """Returns whether `error` says that the command has had no effect."""
-    return error.code in REFUSAL_CODES or (command_name in BLOCKING_POPS and error.code == "UNBLOCKED")
+    return error.code in REFUSAL_CODES or (
+        command_name in BLOCKING_POPS and error.code == "UNBLOCKED"
+    )
 
 
 def classify_replies(request: Request, replies: list[Any]) -> tuple[Outcome, Any]:

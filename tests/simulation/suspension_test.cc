@@ -50,6 +50,29 @@ class Suspension : public OptionalWitnessScenario {
     end_isolation();
   }
 
+  void resume_site_from_images() {
+    get_log_node(kSiteB).resume_image_after(kMissedTime, /*keeps_local_connections=*/true);
+    // The suspended node stands for its image, whose connections to other sites are broken.
+    suspend_machine(get_data_node(kSiteB), kMissedTime);
+    for (const std::size_t index : {kSiteA, kSiteC}) get_log_node(index).reset_remote_connections();
+    get_data_node(kSiteA).kill();
+    // Data-b1 and log-a1 receive nothing that site c sends meanwhile.
+    Network& network = cluster_->get_network();
+    network.cut_path("data-c1", "log-a1");
+    network.cut_path("log-c1", "data-b1");
+    cluster_->set_site_isolated("a", true);
+    const Lsn commit_lsn = get_history().get_commit_lsn();
+    run_for(kMissedTime - 500ms);
+    ASSERT_GT(get_history().get_commit_lsn(), commit_lsn + 100);
+    get_data_node(kSiteC).kill();
+    get_log_node(kSiteC).kill();
+    cluster_->set_site_isolated("a", false);
+    run_for(8s);
+    network.restore_path("data-c1", "log-a1");
+    network.restore_path("log-c1", "data-b1");
+    get_log_node(kSiteC).start();
+  }
+
   // Log-a1 receives nothing that the stopped data nodes have sent during the isolation.
   void end_isolation() {
     for (const char* name : {"data-b1", "data-c1"})
@@ -205,30 +228,22 @@ TEST_P(Suspension, CopyCorrectsDriftOfMemberThatStayedConnected) {
 
 TEST_P(Suspension, SiteThatResumesFromImagesNeedsThirdMember) {
   start_with_bug("bug_observe_within_resumed_site");
-  get_log_node(kSiteB).resume_image_after(kMissedTime, /*keeps_local_connections=*/true);
-  // The suspended node stands for its image, whose connections to other sites are broken.
-  suspend_machine(get_data_node(kSiteB), kMissedTime);
-  for (const std::size_t index : {kSiteA, kSiteC}) get_log_node(index).reset_remote_connections();
-  get_data_node(kSiteA).kill();
-  // Data-b1 and log-a1 receive nothing that site c sends meanwhile.
-  Network& network = cluster_->get_network();
-  network.cut_path("data-c1", "log-a1");
-  network.cut_path("log-c1", "data-b1");
-  cluster_->set_site_isolated("a", true);
-  const Lsn commit_lsn = get_history().get_commit_lsn();
-  run_for(kMissedTime - 500ms);
-  ASSERT_GT(get_history().get_commit_lsn(), commit_lsn + 100);
-  get_data_node(kSiteC).kill();
-  get_log_node(kSiteC).kill();
-  cluster_->set_site_isolated("a", false);
-  run_for(8s);
-  network.restore_path("data-c1", "log-a1");
-  network.restore_path("log-c1", "data-b1");
-  get_log_node(kSiteC).start();
+  resume_site_from_images();
+}
+
+// The image is taken after the first Lead of log-b1, and before the leader has sent it the time.
+TEST_P(Suspension, MemberWithoutTimeNeedsThirdMember) {
+  start_with_bug("bug_trust_member_without_time");
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteB).start();
+  run_for(300ms);
+  resume_site_from_images();
 }
 
 // Log-a1 is cut off after its first Lead, and before the leader has sent it the time.
 TEST_P(Suspension, RestartedMemberShowsMissedTimeWithItsWallClock) {
+  // A member without a time would otherwise count as behind.
+  if (GetParam()) scope_.enable_bug("bug_trust_member_without_time");
   start_with_bug("bug_report_no_time_after_first_leader");
   get_log_node(kSiteB).resume_image_after(kMissedTime + 1300ms);
   run_for(1s);

@@ -376,6 +376,15 @@ MemberFlags RevertDetector::find_members_with_missed_time(const View& view,
            max_offset_ms - node->shard_time_offset_ms > kMaxMissedTime / 1ms &&
            !reach_injection_point("bug_ignore_missed_time");
   });
+  // A member that has yet to get the leader's time reports none while it honors a lease. In an
+  // image that lease can outlast the others' evidence of its end.
+  const bool lacks_member = std::ranges::count(view.reports, nullptr) > 0;
+  for (std::size_t index = 0; lacks_member && index < kMemberCount; ++index) {
+    const LogStatus* status = view.reports[index];
+    is_behind[index] |= status != nullptr && status->shard_time == 0 &&
+                        (includes_verified || !is_verified(get_member_name(view, index))) &&
+                        !reach_injection_point("bug_trust_member_without_time");
+  }
   return is_behind;
 }
 

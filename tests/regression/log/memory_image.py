@@ -94,8 +94,10 @@ def are_all_members_voting(cluster):
     return healths == ["voting"] * 6
 
 
-def check_resumed_member(advances_clock, resumes_site=False):
-    """Returns the result for `run_main`. If `resumes_site`, data-b1 resumes from an image too."""
+def check_resumed_member(advances_clock, resumes_site=False, has_shard_time=True):
+    """Returns the result for `run_main`. If `resumes_site`, data-b1 resumes from an image too.
+    Without `has_shard_time`, the image usually precedes the first time that the primary sends.
+    """
     with Clocks() as clocks, LogCluster() as cluster, contextlib.ExitStack() as stack:
         copy_command = [
             *(shutil.which("unshare"), "--mount", "sh", "-c", PRIVATE_COPY_SCRIPT, "sh"),
@@ -105,7 +107,7 @@ def check_resumed_member(advances_clock, resumes_site=False):
         image, port = stack.enter_context(run_log_node(cluster, "127.0.0.2"))
         proxy = Proxy((port, port + 1), "127.0.0.2")
         wait_for_member(cluster)
-        time.sleep(3)  # The primary sends its time once a second.
+        time.sleep(3 if has_shard_time else 0)  # The primary sends its time once a second.
 
         resumed_data_nodes = ("data-b1",) if resumes_site and not IS_CONTROL else ()
         data_nodes = [name for name in DATA_NODES if name not in resumed_data_nodes]
@@ -142,6 +144,7 @@ def check_resumed_member(advances_clock, resumes_site=False):
             for pid in paused_pids:
                 os.kill(pid, signal.SIGCONT)
         cluster.run_local("heal")
+        time.sleep(0 if has_shard_time else 1)  # The witness of data-c1 would prevent the election.
         cluster.run_local("start", *data_nodes[1:])
         # A slow election must not hide the known loss behind the return of site a.
         missing_count = cluster.count_missing_keys(keys, deadline_s=60 if advances_clock else 8)
