@@ -45,6 +45,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [endpoint-feeds.md](endpoint-feeds.md): Every copy has a feed to each interested worker, so events and invalidations survive a failover.
 - [cluster-commands.md](cluster-commands.md): Each shard reports the slots that it has covered, `EVALSHA` fetches a missing script, and `INFO` shares its rounds.
 - [shared-endpoints.md](shared-endpoints.md): One port for all primaries of a worker was built and removed, because one shard delayed the others.
+- [router.md](router.md): How the router resumes sessions, chooses its endpoint and times requests out, and its first bugs.
 
 ## Executing commands
 

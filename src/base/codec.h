@@ -31,6 +31,13 @@
 #include "base/type_traits.h"
 
 namespace keelkv {
+
+// Holds a member that its struct's encoding omits.
+template <typename T>
+struct Unencoded {
+  T value{};
+};
+
 namespace codec_detail {
 
 template <typename T>
@@ -69,7 +76,7 @@ void encode_value(ByteWriter& writer, const T& value) {
   } else if constexpr (std::ranges::sized_range<T>) {
     encode_field(std::ranges::size(value));
     for (const auto& element : value) encode_field(element);
-  } else if constexpr (!std::is_empty_v<T>) {
+  } else if constexpr (!std::is_empty_v<T> && !kIsInstance<T, Unencoded>) {
     static_assert(!HasGainedFields<T>, "decoding would drop the new members");
     boost::pfr::for_each_field(value, encode_field);
   }
@@ -151,7 +158,7 @@ void decode_value(ByteReader& reader, T& value) {
     boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
       if (index < T::kReleasedFieldCount) decode_field(field);
     });
-  } else if constexpr (!std::is_empty_v<T>) {
+  } else if constexpr (!std::is_empty_v<T> && !kIsInstance<T, Unencoded>) {
     boost::pfr::for_each_field(value, decode_field);
   }
 }

@@ -328,7 +328,7 @@ Status ClientSession::handle_frame(const SessionClosed& frame, MonotonicTime /*n
 bool ClientSession::check_timeout(MonotonicTime now, Duration timeout) {
   // The endpoint executes nothing for a client that does not read.
   if (is_client_stalled()) timeout_start_ = now;
-  if (now - timeout_start_ >= timeout / 4 && now - probe_time_ >= kProbeInterval) {
+  if (now - timeout_start_ >= timeout / 3 && now - probe_time_ >= kProbeInterval) {
     probe_time_ = now;
     path_.must_probe = true;
     router_.schedule_sending(*this);

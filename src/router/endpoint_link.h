@@ -20,6 +20,7 @@ class EndpointLink final : private io::StreamHandler {
     virtual Status handle_frame(const InputCredit& frame, MonotonicTime now) = 0;
     virtual Status handle_frame(const RequestExempt& frame, MonotonicTime now) = 0;
     virtual Status handle_frame(const SessionClosed& frame, MonotonicTime now) = 0;
+    virtual Status handle_frame(const MessagePosition& frame, MonotonicTime now) = 0;
   };
 
   // The link sets `has_news`, and schedules a flush, when it is established, fails, or gets another

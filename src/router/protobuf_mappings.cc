@@ -6,7 +6,8 @@
 
 namespace keelkv {
 
-KEELKV_MAP_STRUCT(router::Attach, RouterAttach, secret, generation, host, port);
+KEELKV_MAP_STRUCT(MessageId, MessageId, source, sequence);
+KEELKV_MAP_STRUCT(router::Attach, RouterAttach, secret, generation, host, port, message_ids);
 KEELKV_MAP_STRUCT(router::OpenSession, RouterOpenSession, session_id, client_address, ticket, flags,
                   replay_count, waiting_duration, used_timeout);
 KEELKV_MAP_STRUCT(router::EndpointAddress, RouterEndpointAddress, node_name, site, host, port);

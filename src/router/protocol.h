@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/endpoint_kind.h"
+#include "base/message_id.h"
 #include "base/types.h"
 
 namespace keelkv::router {
@@ -34,6 +35,7 @@ inline constexpr std::uint64_t kCreditStepBytes = kWindowBytes / 4;
 // Above this, a link takes no further part, so the sessions share it in turns.
 inline constexpr std::size_t kMaxLinkQueuedBytes = 256 * kKiB;
 inline constexpr std::size_t kMaxPendingRangeCount = 32768;
+inline constexpr std::size_t kMaxMessageSourceCount = 16384;
 
 using SessionId = std::uint64_t;  // A router never reuses one.
 using Stamp = std::uint64_t;      // See spec/outcomes.md. No request has the stamp 0.
@@ -72,6 +74,8 @@ struct Attach {
   // Clients reach the router here.
   std::string host;
   std::uint16_t port = 0;
+  // The endpoint drops the messages up to these, which an earlier path may have delivered.
+  std::vector<MessageId> message_ids;
 };
 
 // The endpoint answers with EndpointStatus.
@@ -220,8 +224,13 @@ struct SessionClosed {
   std::string error;
 };
 
-using EndpointFrame =
-    std::variant<Directory, EndpointStatus, Output, InputCredit, RequestExempt, SessionClosed>;
+// Precedes the output that has messages of the source up to this one.
+struct MessagePosition {
+  MessageId id;
+};
+
+using EndpointFrame = std::variant<Directory, EndpointStatus, Output, InputCredit, RequestExempt,
+                                   SessionClosed, MessagePosition>;
 
 // --- Framing ---
 

@@ -86,6 +86,17 @@ Status Router::handle_frame(const SessionClosed& frame, MonotonicTime now) {
   return pass_frame(frame, now);
 }
 
+// Each restart of a node adds sources, so the one that has been idle for longest makes room.
+Status Router::handle_frame(const MessagePosition& frame, MonotonicTime now) {
+  MessageSource& source = message_sources_[frame.id.source];
+  source = {std::max(source.sequence, frame.id.sequence), now};
+  if (message_sources_.size() > kMaxMessageSourceCount) [[unlikely]] {
+    message_sources_.erase(std::ranges::min_element(
+        message_sources_, {}, [](const auto& entry) { return entry.second.update_time; }));
+  }
+  return {};
+}
+
 // --- Iterations ---
 
 void Router::tick() {
@@ -196,12 +207,14 @@ void Router::change_path(const EndpointSelector::Change& change, MonotonicTime n
   }
   if (link_ == nullptr) return;
   link_->set_receiver(*this);
-  write_frame<RouterFrame>(
-      link_->get_connection().get_output(),
-      Attach{.secret = options_.secret,
-             .generation = reach_injection_point("bug_router_keeps_generation") ? 1 : ++generation_,
-             .host = advertised_address_->host,
-             .port = advertised_address_->port});
+  Attach frame{
+      .secret = options_.secret,
+      .generation = reach_injection_point("bug_router_keeps_generation") ? 1 : ++generation_,
+      .host = advertised_address_->host,
+      .port = advertised_address_->port};
+  for (const auto& [id, source] : message_sources_)
+    frame.message_ids.push_back({id, source.sequence});
+  write_frame<RouterFrame>(link_->get_connection().get_output(), frame);
 }
 
 // --- Limits ---

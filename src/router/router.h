@@ -93,11 +93,17 @@ class Router final : private EndpointLink::Receiver {
       ClientSession, boost::intrusive::member_hook<ClientSession, ClientSession::ListHook, kHook>,
       boost::intrusive::constant_time_size<false>>;
 
+  struct MessageSource {
+    std::uint64_t sequence = 0;
+    MonotonicTime update_time;
+  };
+
   // EndpointLink::Receiver
   Status handle_frame(const Output& frame, MonotonicTime now) override;
   Status handle_frame(const InputCredit& frame, MonotonicTime now) override;
   Status handle_frame(const RequestExempt& frame, MonotonicTime now) override;
   Status handle_frame(const SessionClosed& frame, MonotonicTime now) override;
+  Status handle_frame(const MessagePosition& frame, MonotonicTime now) override;
   Status pass_frame(const auto& frame, MonotonicTime now);
 
   Duration get_timeout() const;
@@ -122,6 +128,7 @@ class Router final : private EndpointLink::Receiver {
   Stamp last_stamp_ = 0;
   std::string last_acknowledgement_;
   MonotonicTime next_acknowledgement_time_;
+  std::unordered_map<std::uint64_t, MessageSource> message_sources_;
   SessionId last_session_id_ = 0;
   std::uint64_t memory_bytes_ = 0;
   RouterStatistics statistics_;

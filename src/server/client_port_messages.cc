@@ -86,6 +86,7 @@ void ClientPort::release_held_events() {
 void ClientPort::send_messages(std::vector<Message> messages) {
   for (Message& message : messages) {
     if (message.scope == MessageScope::kPort) {
+      message.id.value = worker_.issue_message_id();
       get_primary_streams().send_event(message);
       get_feeds().send_event(message);
       deliver_message(message);

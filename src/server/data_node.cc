@@ -275,7 +275,7 @@ class DataNode final : public control::DataNodeHost {
   }
 
   void deliver_broadcast(std::string payload) override {
-    Result<std::vector<Message>> messages = decode<std::vector<Message>>(payload);
+    Result<std::vector<Message>> messages = decode_broadcast(payload);
     if (!messages) {
       log_warning("dropping the Pub/Sub messages of a peer: {}", messages.error().message);
       return;

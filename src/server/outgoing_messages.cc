@@ -35,4 +35,22 @@ std::vector<OutgoingMessages::Batch> OutgoingMessages::take_batches() {
   return batches;
 }
 
+std::string encode_broadcast(const std::vector<Message>& messages, ClusterVersion version) {
+  std::string payload = encode(messages);
+  if (version >= ClusterVersion::k4) payload += encode(messages.front().id.value);
+  return payload;
+}
+
+Result<std::vector<Message>> decode_broadcast(std::string_view payload) {
+  ByteReader reader(payload);
+  std::vector<Message> messages;
+  decode_value(reader, messages);
+  MessageId id;
+  if (!reader.is_at_end()) decode_value(reader, id);
+  if (reader.has_failed() || !reader.is_at_end())
+    return make_error(ErrorCode::kCorruption, "malformed messages of {} bytes", payload.size());
+  for (Message& message : messages) message.id.value = id;
+  return messages;
+}
+
 }  // namespace keelkv::server

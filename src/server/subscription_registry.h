@@ -9,7 +9,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/glob.h"
+#include "base/message_id.h"
 #include "resp/reply_writer.h"
 
 namespace keelkv::server {
@@ -30,6 +32,7 @@ struct Message {
   MessageScope scope = MessageScope::kCluster;
   std::string channel;
   std::string payload;
+  Unencoded<MessageId> id = {};  // Release 0.4 has none. The worker sets it when it publishes.
 };
 
 // Calls `visit(value, pattern)` for each subscription that matches `channel`. `maps` has a map from

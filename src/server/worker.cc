@@ -169,6 +169,8 @@ void Worker::set_has_subscribers(ClientPort& port, bool has_subscribers) {
 }
 
 void Worker::broadcast_message(Message message, const shard::Shard* source_shard) {
+  if (!broadcast_id_) broadcast_id_ = issue_message_id();
+  message.id.value = *broadcast_id_;
   for (ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
   outgoing_messages_.add_message(
       std::move(message), source_shard ? std::optional(source_shard->get_id()) : std::nullopt,
@@ -179,9 +181,10 @@ void Worker::broadcast_message(Message message, const shard::Shard* source_shard
 
 void Worker::flush_broadcasts() {
   broadcast_hook_.cancel();
+  broadcast_id_.reset();
   for (OutgoingMessages::Batch& batch : outgoing_messages_.take_batches()) {
     const auto messages = std::make_shared<const std::vector<Message>>(std::move(batch.messages));
-    std::string payload = encode(*messages);
+    std::string payload = encode_broadcast(*messages, get_state().topology->cluster_version);
     for (Worker* worker : node_.workers) {
       if (worker != this) worker->post_messages(messages, payload.size());
     }

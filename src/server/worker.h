@@ -68,6 +68,7 @@ class Worker {
   WorkerShutdown* find_shutdown() const { return shutdown_.get(); }
 
   // Sends `message` to the subscribers of all workers and nodes at the end of the iteration.
+  MessageId issue_message_id() { return {last_message_id_.source, ++last_message_id_.sequence}; }
   void broadcast_message(Message message, const shard::Shard* source_shard);
   void set_has_subscribers(ClientPort& port, bool has_subscribers);
 
@@ -114,6 +115,8 @@ class Worker {
 
   io::IterationHook broadcast_hook_;
   OutgoingMessages outgoing_messages_;
+  MessageId last_message_id_{generate_random_integer()};
+  std::optional<MessageId> broadcast_id_;  // All of `outgoing_messages_` have it.
   std::set<ClientPort*> ports_with_subscribers_;
   std::atomic<bool> has_subscribers_ = false;
   std::atomic<bool> is_subscriber_close_posted_ = false;

@@ -1,8 +1,9 @@
-// The workloads of the client "mixed-node" of counter_client.mjs, all with default settings.
+// The workloads of the client "mixed-node" of counter_client.mjs, with default settings
+// unless a workload's name says otherwise.
 // A key begins with its workload's name and a colon. Each call increments the key once, and throws
 // if it sees a wrong reply.
 
-import {ClusterBatch, GlideClusterClient} from '@valkey/valkey-glide';
+import {ClusterBatch, ClusterScanCursor, GlideClusterClient} from '@valkey/valkey-glide';
 import Redis from 'ioredis';
 import assert from 'node:assert/strict';
 import {setTimeout as sleep} from 'node:timers/promises';
@@ -29,11 +30,14 @@ function makeMessageWorkload(subscribe, publish, increment) {
 
 export async function connectMixedClients(nodes) {
   const connectIoredis = (options) => new Redis.Cluster(nodes, options).on('error', () => {});
-  const connectNodeRedis = () =>
-      createCluster({rootNodes: nodes.map((socket) => ({socket}))}).on('error', () => {}).connect();
+  const connectNodeRedis = (defaults) =>
+      createCluster({rootNodes: nodes.map((socket) => ({socket})), defaults})
+          .on('error', () => {})
+          .connect();
   const ioredis = connectIoredis();
-  const [nodeRedis, publisher, shardSubscriber, glide] = await Promise.all([
+  const [nodeRedis, publisher, shardSubscriber, unnamedNodeRedis, glide] = await Promise.all([
     connectNodeRedis(), connectNodeRedis(), connectNodeRedis(),
+    connectNodeRedis({disableClientInfo: true}),
     GlideClusterClient.createClient(
         {addresses: nodes, advancedConfiguration: {connectionTimeout: 60000}})
   ]);
@@ -45,6 +49,17 @@ export async function connectMixedClients(nodes) {
   const workloads = {
     'ioredis': (key) => ioredis.incr(key),
     'node-redis': (key) => nodeRedis.incr(key),
+    'unnamed-node-redis': (key) => unnamedNodeRedis.incr(key),
+    async 'glide-scan'(key) {
+      const matches = new Set();
+      const value = await glide.incr(key);
+      for (let cursor = new ClusterScanCursor(), keys; !cursor.isFinished();) {
+        [cursor, keys] = await glide.scan(cursor, {match: key, count: 1000});
+        keys.forEach((match) => matches.add(match));
+      }
+      assert.deepEqual([...matches], [key]);
+      return value;
+    },
     'glide': (key) => glide.incr(key),
     async 'glide-batch'(key) {
       const batch = new ClusterBatch(false);

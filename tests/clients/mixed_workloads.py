@@ -26,6 +26,7 @@ class MixedClients:
             "asyncio": lambda key: self._run_coroutine(self._async_cluster.incr(key)),
             "asyncio-pipeline": lambda key: self._run_coroutine(self._increment_in_pipeline(key)),
             "watch": self._increment_behind_watch,
+            "keyless": self._increment_and_list_key,
             "pop": self._increment_after_pop,
         }
 
@@ -50,6 +51,11 @@ class MixedClients:
             return value
 
         return self._plain_client.transaction(set_next_value, key, value_from_callable=True)
+
+    def _increment_and_list_key(self, key):
+        value = self._cluster.incr(key)
+        assert self._cluster.keys(key) == [key.encode()] and self._cluster.dbsize() > 0
+        return value
 
     def _increment_after_pop(self, key):
         queue = f"{{{key}}}:queue"

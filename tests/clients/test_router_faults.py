@@ -16,10 +16,11 @@ from harness.router import wait_for_active_node
 from harness.stock_clients import PROGRESS_TIMEOUT_S, UNLIMITED
 
 WORKLOADS = {
-    "mixed-python": ["redis-py", "asyncio", "asyncio-pipeline", "watch", "pop"],
+    "mixed-python": ["redis-py", "asyncio", "asyncio-pipeline", "watch", "pop", "keyless"],
     "mixed-node": [
         *("ioredis", "node-redis", "glide", "glide-batch", "ioredis-subscriber"),
         *("ioredis-refreshing-subscriber", "node-redis-shard-subscriber"),
+        *("unnamed-node-redis", "glide-scan"),
     ],
 }
 
@@ -80,6 +81,7 @@ def test_stock_clients_see_no_failure_of_a_server(start_cluster, start_client):
         up_arguments=["--data-nodes", 2, "--routers", "cluster"],
     )
     router = cluster.get_router("a")
+    wait_for_active_node(router["metrics_address"], "data-a1")
     addresses = {"router": router["address"], "endpoint": cluster.get_node_endpoint("data-c1")}
     clients = [
         start_client(name, "default", [address], make_keys(name, group))

@@ -60,6 +60,13 @@ class RouterProcess:
             f"the router listens on {address}",
         )
 
+    def wait_for_endpoint(self) -> None:
+        wait_until(
+            lambda: self.process.poll() is not None
+            or "using endpoint" in self.log_file.read_text(),
+            "the router has an endpoint",
+        )
+
     def wait_for_exit(self) -> int:
         return self.process.wait(60)
 

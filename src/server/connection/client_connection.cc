@@ -2,6 +2,7 @@
 
 #include "commands/command_error.h"
 #include "server/endpoint/endpoint_channel.h"
+#include "server/endpoint/routed_session.h"
 #include "server/forwarding/gateway_client.h"
 #include "server/request_scheduler.h"
 
@@ -212,6 +213,7 @@ void ClientConnection::release_replies() {
 
 void ClientConnection::receive_message(const Message& message, const std::string* pattern) {
   if (message.scope == MessageScope::kSitePorts && !gateway_client_) return;
+  if (routed_session_ != nullptr && !routed_session_->accept_message(message.id.value)) return;
   // The copies for all subscribers exist before the first is sent, or its connection is destroyed.
   const std::size_t buffer_bytes = 2 * (message.channel.size() + message.payload.size());
   const MemoryBudget* const budget = get_port_executor().get_context().memory_budget;

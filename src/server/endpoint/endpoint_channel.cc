@@ -111,7 +111,7 @@ std::optional<shard::Stamp> EndpointChannel::find_first_unanswered_stamp() const
 
 bool EndpointChannel::has_exempt_request() const {
   return !requests_.empty() && (blocking_.is_blocked_on_stream ||
-                                streams_.get_time() - progress_time_ < 2 * kProgressInterval);
+                                streams_.get_time() - progress_time_ < 3 * kProgressInterval / 2);
 }
 
 // --- Taking requests ---

@@ -141,6 +141,12 @@ void EndpointExecutor::report_progress() {
   const MonotonicTime now = get_port().read_clock();
   if (now < next_progress_time_) return;
   next_progress_time_ = now + kProgressInterval - (shard::Shard::kTickInterval / 2);
+  // A wait for a log that does not commit must count toward the request's timeout.
+  const shard::Shard& shard = *get_port().find_shard();
+  const bool is_lagging = !shard.is_offloaded() && shard.get_applied_lsn() > shard.get_commit_lsn();
+  const std::optional<Lsn> previous_lsn = std::exchange(
+      lagging_commit_lsn_, is_lagging ? std::optional(shard.get_commit_lsn()) : std::nullopt);
+  if (is_lagging && previous_lsn == lagging_commit_lsn_) return;
   for (EndpointSession& session : own_sessions_) session.report_running_request();
   if (!is_shared_session_waiting) return;
   for (const auto& [index, stream] : streams_) {

@@ -86,6 +86,7 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
   bool has_acknowledgement_waiters_ = false;
   std::size_t own_session_count_ = 0;
   MonotonicTime next_progress_time_ = MonotonicTime::min();
+  std::optional<Lsn> lagging_commit_lsn_;  // The last report has found records behind this commit.
   absl::btree_map<SessionIndex, boost::intrusive_ptr<RelayedStream>> streams_;
   SessionList own_sessions_;
   std::vector<std::unique_ptr<EndpointSession>> pooled_sessions_;

@@ -126,10 +126,11 @@ void EndpointFeeds::update_feeds() {
 
 bool EndpointFeeds::deliver_data(FeedTopic topic, std::string_view payload) {
   if (topic == kKeyspaceEvents) {
-    Result<Message> event = decode<Message>(payload);
+    auto event = decode<std::pair<Message, MessageId>>(payload);
     if (!event) return false;
+    event->first.id.value = event->second;
     const FeedReceiver& receiver = *topics_[std::to_underlying(topic)].receiver;
-    port_.deliver_forwarded_event(*std::move(event),
+    port_.deliver_forwarded_event(std::move(event->first),
                                   closed_feed_count_ + receiver.get_open_count());
   } else if (topic == kChangedKeys) {
     const auto changes = decode<std::vector<std::pair<std::string_view, std::uint64_t>>>(payload);

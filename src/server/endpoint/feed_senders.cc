@@ -106,7 +106,8 @@ void FeedSenders::tick(MonotonicTime now) {
 }
 
 void FeedSenders::send_event(const Message& event) {
-  if (is_sending(FeedTopic::kKeyspaceEvents)) send_data(FeedTopic::kKeyspaceEvents, encode(event));
+  if (is_sending(FeedTopic::kKeyspaceEvents))
+    send_data(FeedTopic::kKeyspaceEvents, encode(event) + encode(event.id.value));
 }
 
 void FeedSenders::send_changes(std::span<const KeyChange> changes) {

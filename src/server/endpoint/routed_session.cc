@@ -56,6 +56,7 @@ void RoutedSession::open(ClientConnection& connection, std::shared_ptr<Origin> o
 
 void RoutedSession::finish_restoring() {
   recorder_->restore_flags(flags_);
+  executed_flags_ = recorder_->read_flags();
   if (const std::optional<TicketTracking>& tracking = recorder_->get_tracking()) {
     tracking->receiver_id == 0 ? restore_tracking(nullptr)
                                : link_.await_receiver(id_, *tracking->receiver_id);
@@ -196,9 +197,14 @@ void RoutedSession::finish_request(const Failure* failure, std::size_t reply_beg
   if (!is_resend() || was_delegated_ || reply.get_position() == reply_begin) [[likely]] {
     return;
   }
-  // No shard has looked for the receipt of a write that the connection has answered itself.
-  if (spec->has_flag(kExecutesQueue) ? connection_->is_writing_block_
-                                     : failure != nullptr && spec->may_write()) {
+  // Its commands would execute singly, although the block may have committed.
+  if (has_failed && spec->name == "multi" && connection_->find_command_queue() == nullptr)
+    return abort("its resent MULTI was refused");
+  // No shard has looked for the receipt of a write that the connection has answered itself. The
+  // writes of a block may all have been refused, and only on this path.
+  if (spec->has_flag(kExecutesQueue)
+          ? connection_->is_writing_block_ || (executed_flags_ & kIsBlockRejected) != 0
+          : failure != nullptr && spec->may_write()) {
     reply.truncate(reply_begin);
     make_uncertainty().write_reply(reply);
   }
@@ -214,7 +220,7 @@ void RoutedSession::record_request() {
   } else if (!runs_.empty()) [[likely]] {
     ExecutedRequest& request = executed_requests_.get_tail().emplace_back();
     request.stamp = runs_[0].first_stamp++;
-    request.flags = recorder_->read_flags();
+    request.flags = executed_flags_ = recorder_->read_flags();
     if (--runs_[0].request_count == 0) runs_.remove_prefix(1);
   }
 }
@@ -229,18 +235,20 @@ void RoutedSession::handle_stamp_floor(std::uint64_t floor) { link_.raise_min_st
 
 // --- Output ---
 
+bool RoutedSession::accept_message(const MessageId& id) { return link_.accept_message(id); }
+
 std::size_t RoutedSession::send_replies(shard::ReplyGate& gate) {
   const std::size_t previous_bytes = output_.size();
   gate.release_replies(output_.get_tail());
   const std::size_t reply_bytes = output_.size() - previous_bytes;
   open_chunk_bytes_ += reply_bytes;
   // A command that changes the state waits for the earlier replies, so the present state is that
-  // after the last answered request, unless a delegated one is under way.
+  // after the last answered request.
   if (!gate.is_empty()) [[unlikely]] {
     return reply_bytes;
   }
   ChunkEnd end = take_answered_requests();
-  if (is_restored() && !was_delegated_) recorder_->take_update(output_.get_tail());
+  if (is_restored()) recorder_->take_update(output_.get_tail());
   end.update_bytes = output_.size() - previous_bytes - reply_bytes;
   const std::size_t chunk_bytes = std::exchange(open_chunk_bytes_, 0) + end.update_bytes;
   if (chunk_bytes > 0 || end.answered_count > 0) add_chunk(chunk_bytes, end);

@@ -48,6 +48,8 @@ class RoutedSession final : public ClientTransport, private RequestSource {
 
   // Returns whether another endpoint may have executed the current request.
   bool is_resend() const { return !runs_.empty() && is_restored() && runs_[0].is_resend; }
+  // Returns false if the client may have got the message from an earlier endpoint.
+  bool accept_message(const MessageId& id);
   // Precedes each attempt to execute a request. Returns nothing if the request may go on.
   std::optional<Dispatch> check_request(const ClientRequest& request);
   // Follows each attempt that has not ended in a wait. The reply begins at `reply_begin`.
@@ -114,7 +116,8 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   bool needs_close_ = false;
   bool was_delegated_ = false;  // This describes the current request.
   bool is_first_chunk_started_ = false;
-  std::uint32_t flags_ = 0;  // They describe the state after the last answered request.
+  std::uint32_t flags_ = 0;           // They describe the state after the last answered request.
+  std::uint32_t executed_flags_ = 0;  // They describe the state before the current request.
   std::uint64_t replay_count_ = 0;
   Duration waiting_duration_{};
   router::Stamp end_stamp_ = 1;  // Each announced stamp is lower.

@@ -49,6 +49,9 @@ Status RouterLink::handle_frame(const Attach& frame) {
   origin_ = std::make_shared<Origin>();
   origin_->id = signer_->derive_origin_id() | 1U;
   origin_->generation = frame.generation;
+  if (frame.message_ids.size() > kMaxMessageSourceCount)
+    return make_protocol_error("too many sources");
+  for (const MessageId& id : frame.message_ids) earlier_sequences_[id.source] = id.sequence;
   // A cluster client cannot be sent to a Unix socket, and ignores a topology with one.
   router_address_ = io::format_endpoint({frame.host, std::max<std::uint16_t>(frame.port, 1)});
   return {};
@@ -146,11 +149,23 @@ void RouterLink::handle_restored_session(SessionId id) {
     find_session(entry.mapped())->restore_tracking(find_session(id));
 }
 
+bool RouterLink::accept_message(const MessageId& id) {
+  const auto earlier = earlier_sequences_.find(id.source);
+  if (id.source != 0 && earlier != earlier_sequences_.end() && id.sequence <= earlier->second)
+    return false;
+  std::uint64_t& sequence = unreported_sequences_[id.source];
+  sequence = std::max(sequence, id.sequence);
+  return true;
+}
+
 void RouterLink::flush() {
   Connection& connection = host_.get_connection();
   while (!ready_sessions_.empty()) {
     if (connection.get_queued_bytes() >= kMaxLinkQueuedBytes)
       return connection.request_drain_notification();
+    // Only the sessions' frames have messages, so the router learns of each before it gets it.
+    for (const auto& [source, sequence] : std::exchange(unreported_sequences_, {}))
+      write_frame(MessagePosition{{source, sequence}});
     RoutedSession& session = ready_sessions_.front();
     ready_sessions_.pop_front();
     session.send_frames();

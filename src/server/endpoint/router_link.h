@@ -72,6 +72,8 @@ class RouterLink final : public io::StreamHandler {
   }
   RoutedSession* find_session(router::SessionId id) const;
   void remove_session(router::SessionId id, std::string_view error);
+  // See RoutedSession::accept_message().
+  bool accept_message(const MessageId& id);
   void raise_min_stamp(router::Stamp stamp);
   void start_timer(router::SessionId id, ClientTransport::Timer timer, Duration delay,
                    std::function<void()> action);
@@ -117,6 +119,10 @@ class RouterLink final : public io::StreamHandler {
   bool is_closing_ = false;
   std::unordered_map<router::SessionId, RoutedSession*> sessions_;
   ReadyList ready_sessions_;
+  // These have the highest sequence of each source of messages: from the router's earlier paths,
+  // and since the last flush.
+  std::map<std::uint64_t, std::uint64_t> earlier_sequences_;
+  std::map<std::uint64_t, std::uint64_t> unreported_sequences_;
   std::map<std::pair<router::SessionId, ClientTransport::Timer>, RunningTimer> timers_;
   std::multimap<router::SessionId, router::SessionId> trackers_by_receiver_;
 };

@@ -98,19 +98,19 @@ std::uint32_t SessionRecorder::read_flags() const {
 void SessionRecorder::begin_request(const ClientRequest& request) {
   const commands::CommandSpec& spec = *request.spec;
   subscription_request_.clear();
-  if (const CommandQueue* const queue = connection_.find_command_queue()) {
-    must_list_subscriptions_ |=
-        spec.has_flag(kExecutesQueue) && (queue->flags & kChangesSubscriptions) != 0;
-  } else if (spec.has_flag(kChangesSubscriptions)) {
+  const CommandQueue* const queue = connection_.find_command_queue();
+  if (queue == nullptr && spec.has_flag(kChangesSubscriptions))
     subscription_request_ = request.bytes;
-  }
-  must_list_subscriptions_ |=
-      spec.name == "monitor" || (spec.name == "reset" && connection_.is_monitor());
+  must_list_after_request_ = (queue != nullptr && spec.has_flag(kExecutesQueue) &&
+                              (queue->flags & kChangesSubscriptions) != 0) ||
+                             spec.name == "monitor" ||
+                             (spec.name == "reset" && connection_.is_monitor());
   if (spec.name == "reset" || spec.name == "client|tracking") is_tracking_pending_ = false;
 }
 
 void SessionRecorder::finish_request(bool has_failed) {
   is_dirty_ = true;
+  must_list_subscriptions_ |= must_list_after_request_;
   std::string request = std::exchange(subscription_request_, {});
   if (request.empty() || has_failed) return;
   replay_bytes_ += request.size();

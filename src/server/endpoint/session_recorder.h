@@ -66,7 +66,8 @@ class SessionRecorder {
   bool is_caching_inversion_pending_ = false;
   bool must_renew_ticket_ = false;
   bool must_list_subscriptions_ = false;
-  router::Ticket ticket_;  // The router has this one.
+  bool must_list_after_request_ = false;  // Replaying the current request would not do.
+  router::Ticket ticket_;                 // The router has this one.
   router::StateUpdate update_;
   std::string subscription_request_;  // The current request changes the subscriptions.
   // The router's requests have this size, and lead to subscriptions of the second size.

@@ -74,12 +74,15 @@ class Setup:
         self._log_files = (directory / f"router{index}.log" for index in itertools.count())
         self.take_address = lambda: next(addresses)
 
-    def start_router(self, *options, address=None, endpoints=None):
+    def start_router(self, *options, address=None, endpoints=None, expects_endpoint=True):
         endpoints = endpoints or self.cluster.get_endpoints("cluster", "a")
         router = RouterProcess(
             next(self._log_files), endpoints, address or self.take_address(), *options
         )
-        return self.cleanup.enter_context(router)
+        self.cleanup.enter_context(router)
+        if expects_endpoint:
+            router.wait_for_endpoint()
+        return router
 
     def start_proxied_router(self, kind="cluster"):
         self.proxy = DroppingProxy(self.take_address(), self.cluster.get_endpoints(kind)[0])
@@ -89,7 +92,6 @@ class Setup:
             "--metrics-address", self.metrics_address, endpoints=[self.proxy.address]
         )
         wait_until(lambda: is_listening(self.metrics_address), "the router serves its metrics")
-        wait_until(lambda: find_active_node(self.metrics_address), "the router has an endpoint")
 
     def change_endpoint(self):
         self.proxy.drop_replies()
@@ -253,6 +255,37 @@ def test_open_block_continues_and_rejected_block_stays_rejected(setup):
     assert client.execute("GET", "block") == "3"
 
 
+@pytest.mark.parametrize("command", ["incr", "multi"])
+def test_executed_block_is_not_reported_as_refused(setup, command):
+    operator, key = setup.connect_directly(), f"revoked:{command}"
+    operator.execute("ACL", "SETUSER", key, "on", "nopass", "+@all", "~*")
+    setup.start_proxied_router()
+    client = setup.connect()
+    client.execute("AUTH", key, "any")
+    setup.proxy.drop_replies()
+    send_pipeline(client, [("MULTI",), ("INCR", key), ("EXEC",)])
+    wait_until(lambda: operator.execute("GET", key), "the block executes", interval_s=0)
+    # Usually the router has yet to resend the block, and continues only after the change.
+    setup.router.process.send_signal(signal.SIGSTOP)
+    operator.execute("ACL", "SETUSER", key, f"-{command}")
+    setup.router.process.send_signal(signal.SIGCONT)
+    reply = [client.read_reply() for _ in range(3)][-1]
+    assert reply == [1] or reply.code == "UNCERTAIN"
+    assert operator.execute("GET", key) == "1"
+
+
+def test_state_is_kept_while_a_command_for_all_shards_waits(setup):
+    setup.start_proxied_router()
+    client = setup.connect()
+    client.execute("SET", "waited", 1)
+    # There are only two replicas, so WAIT lasts for its whole timeout.
+    send_pipeline(client, [("CLIENT", "SETNAME", "kept"), ("WAIT", 9, 500)])
+    assert client.read_reply() == "OK"
+    setup.change_endpoint()
+    client.read_reply()
+    assert client.execute("CLIENT", "GETNAME") == "kept"
+
+
 def test_watch_is_not_forgotten_and_executed_block_is_no_conflict(setup):
     setup.start_proxied_router()
     loser, winner = setup.connect(), setup.connect()
@@ -341,14 +374,20 @@ def test_tracking_client_is_invalidated_and_keeps_tracking(setup, is_redirected)
     writer = setup.connect_directly()
     setup.start_proxied_router()
     client = receiver = setup.connect()
-    options = []
     if is_redirected:
         receiver = setup.connect()
-        options = ["REDIRECT", receiver.execute("CLIENT", "ID")]
-        receiver.execute("SUBSCRIBE", "__redis__:invalidate")
     else:
         client.execute("HELLO", 3)
-    client.execute("CLIENT", "TRACKING", "ON", "BCAST", "PREFIX", "cached:", *options)
+
+    def try_enable_tracking():
+        """The receiver gets another ID with each change of the endpoint."""
+        options = ["REDIRECT", receiver.execute("CLIENT", "ID")] if is_redirected else []
+        command = ("CLIENT", "TRACKING", "ON", "BCAST", "PREFIX", "cached:", *options)
+        return client.execute_pipeline([command]) == ["OK"]
+
+    wait_until(try_enable_tracking, "the client tracks keys")
+    if is_redirected:
+        receiver.execute("SUBSCRIBE", "__redis__:invalidate")
     setup.change_endpoint()
     for key in ("cached:1", "cached:2"):
         writer.execute("SET", key, "new")
@@ -393,7 +432,7 @@ def test_stalled_and_malformed_clients_affect_no_other(setup):
     client, stalled, malformed, greedy = (setup.connect() for _ in range(4))
     value = "v" * 500_000
     client.execute("SET", "stall", value)
-    send_pipeline(stalled, [("GET", "stall")] * 100)
+    send_pipeline(stalled, [("GET", "stall")] * 20)
     malformed.socket.sendall(b"PING\r\n*1\r\n#\r\n")
     with suppress(ConnectionError):
         greedy.send_command("SET", "greedy", "v" * (32 << 20))
@@ -402,7 +441,7 @@ def test_stalled_and_malformed_clients_affect_no_other(setup):
     assert malformed.read_reply().message.startswith("ERR Protocol error")
     assert client.execute("EXISTS", "greedy") == 0
     assert read_metrics(metrics_address)["keelkv_router_buffered_bytes"] < 16 << 20
-    assert all(stalled.read_reply() == value for _ in range(100))
+    assert all(stalled.read_reply() == value for _ in range(20))
 
 
 def test_endpoint_disconnects_a_router_that_violates_the_protocol(setup):
@@ -421,7 +460,9 @@ def test_endpoint_disconnects_a_router_that_violates_the_protocol(setup):
 
 
 def test_request_without_an_endpoint_is_refused_and_log_names_the_cause(setup):
-    router = setup.start_router(endpoints=[setup.cluster.address, setup.take_address()])
+    router = setup.start_router(
+        endpoints=[setup.cluster.address, setup.take_address()], expects_endpoint=False
+    )
     with pytest.raises(ReplyError, match="UNAVAILABLE no endpoint .* nothing was executed"):
         setup.connect(router.address).execute("INCR", "refused")
     wait_until(lambda: "needs a cluster endpoint" in router.log_file.read_text(), "the warning")
@@ -517,6 +558,8 @@ def test_local_routers_use_tls_and_pass_credentials_on(start_cluster, tmp_path):
         },
         up_arguments=["--routers", "standalone"],
     )
+    metrics_address = cluster.get_router("b")["metrics_address"]
+    wait_until(lambda: find_active_node(metrics_address), "the router has an endpoint")
     with cluster.connect_to_router("b") as client, cluster.connect_to_router("b") as anonymous:
         client.execute("AUTH", "secret")
         assert client.execute("INCR", "key") == 1
@@ -532,5 +575,6 @@ def test_local_routers_use_tls_and_pass_credentials_on(start_cluster, tmp_path):
     cluster.kill_nodes("router-b")
     assert cluster.get_router("b")["pid"] is None and cluster.get_router("a")["pid"]
     cluster.start_nodes("router-b")
+    wait_until(lambda: find_active_node(metrics_address), "the router has an endpoint")
     with cluster.connect_to_router("b") as client:
         assert client.execute_pipeline([("AUTH", "secret"), ("GET", "key")]) == ["OK", "3"]

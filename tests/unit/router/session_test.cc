@@ -99,6 +99,15 @@ TEST_F(SessionTest, ResendsTheResolvedFormOfABlockedRequest) {
   EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).waiting_duration, 600ms);
 }
 
+TEST_F(SessionTest, EachLaterPathLearnsTheHighestMessageOfEachSource) {
+  for (const MessageId id : {MessageId{7, 5}, {7, 3}}) get_path().send(MessagePosition{id});
+  crash_path();
+  get_path().send(MessagePosition{{8, 1}});
+  crash_path();
+  EXPECT_THAT(get_path().list_frames<Attach>().at(0).message_ids,
+              testing::UnorderedElementsAre(FieldsAre(7, 5), FieldsAre(8, 1)));
+}
+
 TEST_F(SessionTest, AcknowledgesNoUnansweredStampAndPassesABlockedOne) {
   add_client_with_input("BLPOP list 0\r\n");
   add_client_with_input("INCR a\r\n");
