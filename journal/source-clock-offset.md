@@ -71,5 +71,8 @@ So does an import that exceeds the limit, which is now 512 MiB.
 
 **Tests.** `migration/migrated_hsetex_loses_key_deadline`, `migration/migrated_commands_read_revived_field` and `test_import_that_crashes_with_an_unchecked_field_revives_none`.
 
+An independent model tester then found that Valkey 9 keeps an expired field in an `HDEL` of several, and with it the key's deadline, but replicates the deletion of all. 9 of 10 keys lost their deadline, and a following `RENAME` ended the import.
+The import now asks such a source for the key's deadline after each `HDEL` of several fields, and reloads after a `RENAME` of a missing key. `migration/deletion_names_expired_field` is the test.
+
 **Cost.** Each checked key gets another write for each distinct deadline. Under a steady load of such commands, a restart of the import or a failover of the source can load the shard again.
 An application that keeps sorting by fields whose lifetimes it refreshes together can keep the import reloading, and so from a cutover.

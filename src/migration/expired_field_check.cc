@@ -128,6 +128,9 @@ Status ExpiredFieldCheck::record_write(const client::Request& write) {
   const Key key{write.slot, command[1]};
   if (is_hash_command) {
     if (commands::is_keyword(name, "hdel")) deleted_field_key_ = key;
+    // An expired field among these keeps the key, and the key's deadline, on the source.
+    if (keeps_expired_fields_ && commands::is_keyword(name, "hdel") && command.size() > 3)
+      add_unchecked_field(key, std::nullopt);
     if (commands::is_keyword(name, "hsetex") && deleted_field_key == key)
       add_unchecked_field(key, std::nullopt);
     for (const std::string& field : find_ambiguous_fields(command)) add_unchecked_field(key, field);

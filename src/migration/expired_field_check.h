@@ -26,6 +26,8 @@ class ExpiredFieldCheck {
 
   // Call this when a snapshot replaces the target's keys.
   void clear();
+  // See ReplicationInfo::keeps_expired_fields.
+  void set_source_keeps_expired_fields(bool keeps_fields) { keeps_expired_fields_ = keeps_fields; }
   // Discards the answers, which may belong to another history. Call it for each new stream.
   void restart_round();
   // Call this for each write of the stream, in order. An error says why only a new snapshot can
@@ -53,6 +55,7 @@ class ExpiredFieldCheck {
 
   client::ClusterClient& source_;
   const SourceShard& shard_;
+  bool keeps_expired_fields_ = false;
   bool has_topology_ = false;
   std::optional<Key> deleted_field_key_;  // This is set if the previous write was an HDEL.
   Deadlines unchecked_;

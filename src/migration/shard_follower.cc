@@ -216,6 +216,7 @@ Status ShardFollower::run_session() {
     counters_.has_loaded_shard = true;
     field_check_.clear();
   }
+  field_check_.set_source_keeps_expired_fields(info.keeps_expired_fields);
   is_field_check_complete_ = true;
   // These blocks fence late duplicates of the load. They also name the history before any slot has
   // an offset of it.
@@ -225,7 +226,9 @@ Status ShardFollower::run_session() {
   ++counters_.library_change_count;
 
   Status status = apply_stream(link, writer, std::move(origin), clock, monitor.get());
-  if (!status && status.error().message.contains(": AMBIGUOUS ")) {
+  // Valkey can rename a hash whose fields have all expired, which is gone here.
+  if (!status && (status.error().message.contains(": AMBIGUOUS ") ||
+                  status.error().message.contains("ERR no such key (in RENAME"))) {
     print_event("reloading: " + status.error().message);
     status = {};
   }

@@ -81,6 +81,7 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info,
     return make_error(ErrorCode::kUnavailable, "{} is loading its data",
                       io::format_endpoint(endpoint));
   }
+  const std::string_view valkey_version = find_info_field(info, "valkey_version");
   return ReplicationInfo{
       .id = std::string(find_info_field(info, "master_replid")),
       .offset = *offset,
@@ -89,7 +90,9 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info,
       .run_id = std::string(find_info_field(info, "run_id")),
       .was_replica = resp::parse_int64(find_info_field(info, "total_net_repl_input_bytes")) > 0,
       .is_cluster = find_info_field(info, "cluster_enabled") == "1",
-      .time = resp::parse_int64(find_info_field(info, "server_time_usec")).value_or(0) / 1000};
+      .time = resp::parse_int64(find_info_field(info, "server_time_usec")).value_or(0) / 1000,
+      .keeps_expired_fields =
+          resp::parse_int64(valkey_version.substr(0, valkey_version.find('.'))) >= 9};
 }
 
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,

@@ -29,6 +29,8 @@ struct ReplicationInfo {
   bool was_replica = false;
   bool is_cluster = false;
   UnixMilliseconds time = 0;  // This is the primary's wall clock.
+  // Valkey has field deadlines from version 9 on, and its HDEL leaves an expired field in place.
+  bool keeps_expired_fields = false;
 };
 
 // Returns whether the primary with `info` has the history `replication_id` up to `offset`.

@@ -202,10 +202,11 @@ def test_missing_right_is_noticed_before_the_deletion(cluster, archive, tmp_path
     run_backup_once(cluster, archive)
     (tmp_path / "password").write_text("tool-secret")
     credentials = ("--user", "tool", "--password-file", tmp_path / "password")
-    for rule in ("-@scripting", "-restore", "-acl|setuser"):
-        rules = ("reset", "on", ">tool-secret", "~*", "+@all", rule)
+    for rule in ("-@scripting", "-restore", "-acl|setuser", "resetkeys ~{*", "-migration|end"):
+        rules = ("reset", "on", ">tool-secret", "~*", "+@all", *rule.split())
         execute_on_primary(cluster, ("ACL", "SETUSER", "tool", *rules), ("SET", "key", 1))
-        refusal = repair_keys(archive, cluster, restore_time, *credentials, check=False)
+        options = (*credentials, *(["--keep-users"] if rule == "-migration|end" else []))
+        refusal = repair_keys(archive, cluster, restore_time, *options, check=False)
         assert refusal.returncode == 1 and "NOPERM" in refusal.stderr
         assert execute_on_primary(cluster, ("INCR", "key")) == [2]
 

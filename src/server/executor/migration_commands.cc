@@ -255,6 +255,7 @@ void check_restore_permissions(const CommandContext& context) {
                                                            "hset",
                                                            "migration|acquire",
                                                            "migration|apply",
+                                                           "migration|end",
                                                            "migration|load",
                                                            "migration|read",
                                                            "migration|reset",
@@ -277,11 +278,14 @@ void check_restore_permissions(const CommandContext& context) {
                                                            "xtrim",
                                                            "zadd"});
   constexpr std::size_t kArgumentCount = 8;
-  const std::vector<std::string_view> arguments(kArgumentCount, context.arguments[kKeyIndex]);
-  for (const std::string_view name : kNames) {
-    const CommandSpec& spec = *context.environment.get_command_table().find_command(name);
-    if (const auto error = context.environment.check_permissions(spec, arguments))
-      throw_error("{}, which a whole restore needs", *error);
+  // Only a pattern for all keys matches both.
+  for (const std::string_view key : {context.arguments[kKeyIndex], std::string_view()}) {
+    const std::vector<std::string_view> arguments(kArgumentCount, key);
+    for (const std::string_view name : kNames) {
+      const CommandSpec& spec = *context.environment.get_command_table().find_command(name);
+      if (const auto error = context.environment.check_permissions(spec, arguments))
+        throw_error("{}, which a whole restore needs", *error);
+    }
   }
 }
 

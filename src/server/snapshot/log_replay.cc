@@ -62,8 +62,8 @@ class LogReplay final : private WorkMonitor {
     }
     if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
     return make_error(ErrorCode::kNoSpace,
-                      "a second copy of its largest keys needs {} bytes, which do not fit into "
-                      "max_memory",
+                      "a second copy of its largest keys, or of keys that renames, copies or large "
+                      "commands have linked, needs {} bytes, which do not fit into max_memory",
                       needed_bytes_);
   }
 
