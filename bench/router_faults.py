@@ -10,8 +10,8 @@ import argparse
 import statistics
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -24,8 +24,6 @@ from harness.router import RouterProcess, wait_for_active_node
 
 FAULT_SECONDS = 2
 COST_SECONDS = 5
-# Each site reaches the others through the relay, but this address of a router does not.
-UNDELAYED_ROUTER_PORT_OFFSET = 998
 
 Action = Callable[[LocalCluster], object]
 # Each scenario has its fault and its repair.
@@ -56,19 +54,35 @@ def get_longest_wait_ms(report: Any) -> float:
     return float(max(report[kind]["max_ms"] for kind in ("read", "write")))
 
 
-def measure_fault(
-    cluster: LocalCluster, router: dict[str, Any], name: str, arguments: argparse.Namespace
-) -> None:
+@contextmanager
+def start_router(cluster: LocalCluster, is_relayed: bool) -> Iterator[dict[str, Any]]:
+    """A new router returns to data-a1 without a delay. Only the relayed one is inside site a."""
+    if is_relayed:
+        cluster.start_nodes("router-a")
+        yield cluster.get_router("a")
+        cluster.kill_nodes("router-a")
+        return
+    address, metrics_address = (f"127.0.0.1:{cluster.base_port + offset}" for offset in (998, 999))
+    options = (address, "--metrics-address", metrics_address)
+    with RouterProcess(
+        cluster.directory / "router.log", cluster.get_endpoints(), *options
+    ) as router:
+        router.wait_for_endpoint()
+        yield {"address": address, "metrics_address": metrics_address}
+
+
+def measure_fault(cluster: LocalCluster, name: str, arguments: argparse.Namespace) -> None:
     inject, repair = FAULTS[name]
     reports = []
     for _ in range(arguments.repeats):
         cluster.wait_until_healthy()
         cluster.run_cluster("rebalance")
-        wait_for_active_node(router["metrics_address"], "data-a1")
-        with closing(start_load(router["address"], rate=arguments.rate, pipeline=32)) as load:
-            inject(cluster)
-            time.sleep(FAULT_SECONDS)
-            reports.append(load.finish()["measurements"][0])
+        with start_router(cluster, is_relayed=name != "own-site-isolation") as router:
+            wait_for_active_node(router["metrics_address"], "data-a1")
+            with closing(start_load(router["address"], rate=arguments.rate, pipeline=32)) as load:
+                inject(cluster)
+                time.sleep(FAULT_SECONDS)
+                reports.append(load.finish()["measurements"][0])
         repair(cluster)
     waits = [get_longest_wait_ms(report) for report in reports]
     error_count = sum(report["errors"] + report["retries"] for report in reports)
@@ -106,27 +120,16 @@ def main() -> None:
         LocalCluster(
             Path(directory) / "cluster",
             shard_count=12,
-            up_arguments=["--data-nodes", 2, "--routers", "cluster"],
+            up_arguments=["--data-nodes", 2],
         ) as cluster,
     ):
-        address, metrics_address = (
-            f"127.0.0.1:{cluster.base_port + UNDELAYED_ROUTER_PORT_OFFSET + index}"
-            for index in range(2)
-        )
         print("scenario | longest wait (ms): median | maximum | errors")
-        with RouterProcess(
-            Path(directory) / "router.log",
-            cluster.get_endpoints(),
-            *(address, "--metrics-address", metrics_address),
-        ):
-            for name in arguments.scenarios:
-                router = cluster.get_router("a")
-                if name == "own-site-isolation":
-                    router = {"address": address, "metrics_address": metrics_address}
-                if name == "cost":
+        for name in arguments.scenarios:
+            if name == "cost":
+                with start_router(cluster, is_relayed=True) as router:
                     measure_cost(router)
-                else:
-                    measure_fault(cluster, router, name, arguments)
+            else:
+                measure_fault(cluster, name, arguments)
 
 
 if __name__ == "__main__":

@@ -11,4 +11,10 @@ struct MessageId {
   std::uint64_t sequence = 0;  // It ascends, from 1.
 };
 
+// Names the router's client that has published a message, and the router's path.
+struct MessagePublisher {
+  std::uint64_t id = 0;  // It is 0 for any other client.
+  std::uint64_t generation = 0;
+};
+
 }  // namespace keelkv

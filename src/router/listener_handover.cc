@@ -45,8 +45,9 @@ io::SocketAddress make_unix_address(std::string_view path) {
 
 // A name in the abstract namespace ends with its last socket, and belongs to a network namespace.
 io::SocketAddress make_control_address(const std::string& address) {
-  const std::string name =
-      address.contains('/') ? std::filesystem::absolute(address).string() : address;
+  std::string name = address.contains('/') ? std::filesystem::absolute(address).string() : address;
+  if (constexpr std::string_view kHost = "localhost"; name.starts_with(kHost))
+    name.replace(0, kHost.size(), "127.0.0.1");
   return make_unix_address(fmt::format("{}keelkv-router-{:016x}", '\0', compute_checksum(name)));
 }
 
@@ -86,7 +87,11 @@ bool is_same_user(int socket) {
 
 Result<io::FileDescriptor> open_client_socket(const std::string& address) {
   if (address.contains('/')) return open_unix_socket(address);
-  KEELKV_ASSIGN_OR_RETURN(const io::Endpoint endpoint, io::parse_endpoint(address));
+  // No other address may have the port 0, so the parser refuses it.
+  const bool selects_port = address.ends_with(":0");
+  KEELKV_ASSIGN_OR_RETURN(io::Endpoint endpoint,
+                          io::parse_endpoint(selects_port ? address + "1" : address));
+  if (selects_port) endpoint.port = 0;
   if (!io::is_loopback_host(endpoint.host)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--listen {} is neither a loopback address nor the path of a Unix socket; a "

@@ -75,7 +75,6 @@ Result<int> RouterProcess::run() {
     KEELKV_ASSIGN_OR_RETURN(program_, ChildProgram::start(options_.program, address_));
   }
   loop_.run_until([this] {
-    if (program_ && !stop_time_) return false;
     return ((stop_time_ || is_replaced_) && router_.get_session_count() == 0) ||
            (stop_time_ && read_clock() - *stop_time_ >= kMaxStopDuration);
   });
@@ -117,7 +116,8 @@ Status RouterProcess::wait_for_cluster() {
 Result<TakenListener> RouterProcess::acquire_listener() {
   Result<io::FileDescriptor> socket = open_client_socket(options_.listen_address);
   if (socket) return TakenListener{.client_socket = *std::move(socket)};
-  if (!take_listener(options_.listen_address, "")) return std::unexpected(socket.error());
+  if (!options_.program.empty() || !take_listener(options_.listen_address, ""))
+    return std::unexpected(socket.error());
   KEELKV_RETURN_IF_ERROR(wait_for_cluster());
   has_taken_over_ = true;
   return take_listener(options_.listen_address, get_identity());
@@ -131,17 +131,18 @@ Status RouterProcess::open_listener() {
   router_.set_advertised_address(address);
   listener_ = std::make_unique<io::Listener>(loop_, std::move(sockets.client_socket),
                                              std::bind_front(&RouterProcess::accept_client, this));
+  log_info("{} {}", has_taken_over_ ? "took over" : "listening on", address_);
+  // A program's connections must all end with its own router.
+  if (!options_.program.empty()) return {};
   const auto handle_takeover = [this] {
     log_info("a new router has taken over; this one ends with its last client");
     is_replaced_ = true;
     loop_.post([this] { close_listeners(); });
   };
-  auto offer =
-      ListenerOffer::open(loop_, options_.listen_address, socket, std::move(sockets.control_socket),
-                          {[this] { return get_identity(); }, handle_takeover});
+  auto offer = ListenerOffer::open(loop_, address_, socket, std::move(sockets.control_socket),
+                                   {[this] { return get_identity(); }, handle_takeover});
   if (!offer) log_warning("no router can take over from this one: {}", offer.error().message);
   offer_ = std::move(offer).value_or(nullptr);
-  log_info("{} {}", has_taken_over_ ? "took over" : "listening on", address_);
   return {};
 }
 

@@ -37,7 +37,10 @@ std::vector<OutgoingMessages::Batch> OutgoingMessages::take_batches() {
 
 std::string encode_broadcast(const std::vector<Message>& messages, ClusterVersion version) {
   std::string payload = encode(messages);
-  if (version >= ClusterVersion::k4) payload += encode(messages.front().id.value);
+  if (version < ClusterVersion::k4) return payload;
+  ByteWriter writer(payload);
+  encode_value(writer, messages.front().id.value);
+  for (const Message& message : messages) encode_value(writer, message.publisher.value);
   return payload;
 }
 
@@ -46,7 +49,10 @@ Result<std::vector<Message>> decode_broadcast(std::string_view payload) {
   std::vector<Message> messages;
   decode_value(reader, messages);
   MessageId id;
-  if (!reader.is_at_end()) decode_value(reader, id);
+  if (!reader.is_at_end()) {
+    decode_value(reader, id);
+    for (Message& message : messages) decode_value(reader, message.publisher.value);
+  }
   if (reader.has_failed() || !reader.is_at_end())
     return make_error(ErrorCode::kCorruption, "malformed messages of {} bytes", payload.size());
   for (Message& message : messages) message.id.value = id;

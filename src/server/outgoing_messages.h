@@ -34,7 +34,8 @@ class OutgoingMessages {
   std::size_t size_bytes_ = 0;
 };
 
-// From cluster version 4 on, the ID that all of `messages` share follows them.
+// From cluster version 4 on, the ID that all of `messages` share follows them, and then each
+// publisher.
 std::string encode_broadcast(const std::vector<Message>& messages, ClusterVersion version);
 Result<std::vector<Message>> decode_broadcast(std::string_view payload);
 

@@ -33,6 +33,7 @@ struct Message {
   std::string channel;
   std::string payload;
   Unencoded<MessageId> id = {};  // Release 0.4 has none. The worker sets it when it publishes.
+  Unencoded<MessagePublisher> publisher = {};
 };
 
 // Calls `visit(value, pattern)` for each subscription that matches `channel`. `maps` has a map from

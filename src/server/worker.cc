@@ -171,7 +171,7 @@ void Worker::set_has_subscribers(ClientPort& port, bool has_subscribers) {
 void Worker::broadcast_message(Message message, const shard::Shard* source_shard) {
   if (!broadcast_id_) broadcast_id_ = issue_message_id();
   message.id.value = *broadcast_id_;
-  for (ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
+  deliver_messages({&message, 1});
   outgoing_messages_.add_message(
       std::move(message), source_shard ? std::optional(source_shard->get_id()) : std::nullopt,
       *get_state().topology);
@@ -216,9 +216,11 @@ void Worker::close_subscribers() {
   });
 }
 
-void Worker::deliver_messages(const std::vector<Message>& messages) const {
-  for (ClientPort* port : ports_with_subscribers_) {
-    for (const Message& message : messages) port->deliver_message(message);
+void Worker::deliver_messages(std::span<const Message> messages) {
+  if (ports_with_subscribers_.empty()) return;
+  for (const Message& message : messages) {
+    if (!publisher_order_.accept_message(message.publisher.value)) continue;
+    for (ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
   }
 }
 

@@ -18,6 +18,7 @@
 #include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
 #include "server/outgoing_messages.h"
+#include "server/publisher_order.h"
 #include "server/saturation_monitor.h"
 #include "server/shared_state.h"
 #include "server/worker_scheduler.h"
@@ -94,7 +95,7 @@ class Worker {
   void tick();
   void balance_connections(MonotonicTime now);
   void flush_broadcasts();
-  void deliver_messages(const std::vector<Message>& messages) const;
+  void deliver_messages(std::span<const Message> messages);
 
   NodeContext& node_;
   const std::size_t index_;
@@ -115,6 +116,7 @@ class Worker {
 
   io::IterationHook broadcast_hook_;
   OutgoingMessages outgoing_messages_;
+  PublisherOrder publisher_order_;
   MessageId last_message_id_{generate_random_integer()};
   std::optional<MessageId> broadcast_id_;  // All of `outgoing_messages_` have it.
   std::set<ClientPort*> ports_with_subscribers_;

@@ -54,13 +54,15 @@ void execute_publish(Session& session, Arguments arguments, ReplyWriter& reply) 
     throw_error("ERR message of {} bytes exceeds {} bytes", message_bytes, kMaxMessageBytes);
   }
   // A message has no receipt, so another endpoint may have published it.
-  if (const ClientConnection* const connection = session.find_connection();
-      connection != nullptr && connection->find_routed_session() != nullptr &&
+  ClientConnection* const connection = session.find_connection();
+  if (connection != nullptr && connection->find_routed_session() != nullptr &&
       connection->find_routed_session()->is_resend()) {
     return reply.write_integer(0);
   }
   ClientPort& port = session.get_port();
-  port.get_outbox().add_message({kScope, std::string(arguments[1]), std::string(arguments[2])});
+  Message message{kScope, std::string(arguments[1]), std::string(arguments[2])};
+  connection != nullptr ? connection->add_message(std::move(message))
+                        : port.get_outbox().add_message(std::move(message));
   reply.write_integer(port.get_subscriptions().count_receivers(kScope, arguments[1]));
 }
 

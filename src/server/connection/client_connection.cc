@@ -225,6 +225,11 @@ void ClientConnection::receive_message(const Message& message, const std::string
   push_output([&] { write_message(get_reply(), message, pattern); });
 }
 
+void ClientConnection::add_message(Message message) {
+  if (routed_session_ != nullptr) message.publisher.value = routed_session_->get_publisher();
+  get_port_executor().get_outbox().add_message(std::move(message));
+}
+
 void ClientConnection::push_output(absl::FunctionRef<void()> write_output) {
   if (phase_ >= Phase::kClosing) return;
   if (get_output().get_gate().get_held_bytes() + transport_->get_queued_bytes() >

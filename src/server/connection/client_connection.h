@@ -95,6 +95,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   std::string describe(std::uint64_t client_id, MonotonicTime now) const;
   // Returns to the state of a new connection.
   void reset();
+  // Adds a message that this client has published to the port's outbox.
+  void add_message(Message message);
   // Adds output that no request has asked for, or disconnects a client that has too much of it.
   void push_output(absl::FunctionRef<void()> write_output);
   // See ShardExecutor::unblock(). Precondition: is_blocked() or is_blocked_on_primary().

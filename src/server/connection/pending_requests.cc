@@ -67,7 +67,7 @@ bool PendingRequests::complete_failed_request(Completion completion) {
   }
   if (completion.messages != nullptr && !completion.follows_failed_write) [[unlikely]] {
     PortExecutor& port = connection_.get_port_executor();
-    for (Message& message : *completion.messages) port.get_outbox().add_message(std::move(message));
+    for (Message& message : *completion.messages) connection_.add_message(std::move(message));
     port.publish_messages({});
   }
   entries_.remove_prefix(1);

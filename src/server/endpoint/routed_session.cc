@@ -42,6 +42,7 @@ void RoutedSession::open(ClientConnection& connection, std::shared_ptr<Origin> o
                          const OpenSession& frame) {
   connection_ = &connection;
   connection.routed_session_ = this;
+  publisher_ = {origin->id + id_, origin->generation};
   connection.find_endpoint_channel()->set_origin(std::move(origin), id_, *this);
   connection.find_endpoint_channel()->set_used_timeout(frame.used_timeout);
   flags_ = frame.flags;
@@ -88,6 +89,7 @@ bool RoutedSession::handle_frame(const Requests& frame) {
       return false;
     }
     end_stamp_ = frame.first_stamp + frame.request_count;
+    if (frame.is_resend) resend_end_stamp_ = end_stamp_;
     runs_.get_tail().push_back({frame.first_stamp, frame.request_count, frame.is_resend});
     if (waiting_duration_ > 0s) [[unlikely]] {
       pass_resumed_input(frame.bytes);
@@ -267,6 +269,7 @@ ChunkEnd RoutedSession::take_answered_requests() {
     end.block_count = (flags_ & kIsInBlock) != 0 ? end.block_count + 1 : 0;
     end.begins_block |= (flags_ & ~previous_flags & kIsInBlock) != 0;
   }
+  has_answered_resend_ |= end.answered_count > 0 && executed_requests_[0].stamp < resend_end_stamp_;
   executed_requests_.remove_prefix(end.answered_count);
   if (end.answered_count > 0) connection_->find_endpoint_channel()->set_used_timeout(0s);
   end.flags = flags_;
@@ -294,6 +297,9 @@ void RoutedSession::add_chunk(std::size_t byte_count, const ChunkEnd& end) {
 }
 
 void RoutedSession::send_frames() {
+  // A stored reply can be older than the registration of its keys on this endpoint.
+  if (std::exchange(has_answered_resend_, false) && connection_->find_tracker() != nullptr)
+    connection_->find_tracker()->send_invalidation(std::nullopt);
   if (!chunks_.empty()) {
     if (sent_bytes_ - credited_output_bytes_ >= kWindowBytes) return;
     Chunk& chunk = chunks_[0];

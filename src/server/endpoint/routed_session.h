@@ -50,6 +50,7 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   bool is_resend() const { return !runs_.empty() && is_restored() && runs_[0].is_resend; }
   // Returns false if the client may have got the message from an earlier endpoint.
   bool accept_message(const MessageId& id);
+  const MessagePublisher& get_publisher() const { return publisher_; }
   // Precedes each attempt to execute a request. Returns nothing if the request may go on.
   std::optional<Dispatch> check_request(const ClientRequest& request);
   // Follows each attempt that has not ended in a wait. The reply begins at `reply_begin`.
@@ -115,12 +116,14 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   bool needs_drain_ = false;
   bool needs_close_ = false;
   bool was_delegated_ = false;  // This describes the current request.
+  bool has_answered_resend_ = false;
   bool is_first_chunk_started_ = false;
   std::uint32_t flags_ = 0;           // They describe the state after the last answered request.
   std::uint32_t executed_flags_ = 0;  // They describe the state before the current request.
   std::uint64_t replay_count_ = 0;
   Duration waiting_duration_{};
-  router::Stamp end_stamp_ = 1;  // Each announced stamp is lower.
+  router::Stamp end_stamp_ = 1;         // Each announced stamp is lower.
+  router::Stamp resend_end_stamp_ = 0;  // So is that of each resend.
   router::Stamp acknowledged_stamp_ = 0;
   FifoBuffer<std::vector<Run>> runs_;
   FifoBuffer<std::vector<ExecutedRequest>> executed_requests_;
@@ -131,6 +134,7 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   std::uint64_t credited_input_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t credited_output_bytes_ = 0;
+  MessagePublisher publisher_;
   std::string error_;
 };
 

@@ -398,6 +398,27 @@ def test_tracking_client_is_invalidated_and_keeps_tracking(setup, is_redirected)
             break
 
 
+def test_stored_reply_of_a_tracking_client_is_invalidated(setup):
+    setup.start_proxied_router()
+    client = setup.connect()
+    client.execute("HELLO", 3)
+    client.execute("CLIENT", "TRACKING", "ON")
+    # These keep the other endpoints' feeds open, whose opening would invalidate all keys too.
+    for address in setup.cluster.get_endpoints()[1:] * 2:
+        setup.connect(address).execute("CLIENT", "TRACKING", "ON")
+    writer = setup.connect_directly()
+    writer.execute("SET", "{stored}", "old")
+    setup.proxy.drop_replies()
+    send_pipeline(client, [("GET", "{stored}"), ("INCR", "{stored}:count")])
+    wait_until(lambda: writer.execute("GET", "{stored}:count"), "both execute", interval_s=0)
+    writer.execute("SET", "{stored}", "new")
+    while client.read_reply() != "old":
+        pass
+    while (message := client.read_reply()) == 1:
+        pass
+    assert message in (["invalidate", None], ["invalidate", ["{stored}"]])
+
+
 def test_muted_requests_stay_muted_and_execute_once(setup):
     setup.start_proxied_router()
     client, skipping = setup.connect(), setup.connect()
@@ -542,6 +563,16 @@ def test_program_gets_the_address_and_signals_and_dies_with_the_router(setup, tm
         wait_until(lambda: not is_process_running(pid), "the program ends")
     missing = setup.start_router("--", tmp_path / "missing")
     assert missing.wait_for_exit() == 1 and "No such file" in missing.log_file.read_text()
+
+
+def test_router_with_a_program_takes_no_listener_and_can_select_a_port(setup):
+    running = setup.start_router()
+    command = ["router", "--address", *setup.cluster.get_endpoints(), "--listen"]
+    result = run_keelkv(*command, running.address, "--", "true", check=False)
+    assert result.returncode == 1 and "in use" in result.stderr
+    assert setup.connect(running.address).execute("PING") == "PONG"
+    result = run_keelkv(*command, "127.0.0.1:0", "--", "printenv", "KEELKV_ROUTER_ADDRESS")
+    assert split_address(result.stdout.strip())[1] > 0
 
 
 def test_local_routers_use_tls_and_pass_credentials_on(start_cluster, tmp_path):
