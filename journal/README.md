@@ -42,7 +42,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [forwarding-speed.md](forwarding-speed.md): A trace shows where a forwarded write waits, and fewer sends shorten the workers' queues.
 - [endpoint-ports.md](endpoint-ports.md): Existing configuration files get endpoints below `client_port`, and one listener balances the workers.
 - [endpoint-streams.md](endpoint-streams.md): Each request is one item of a link, and all clients behind a gateway share a session on the primary.
-- [endpoint-channel.md](endpoint-channel.md): A move drains both shards' streams, a new relay opens before the old one is left, and a standalone connection pipelines within a shard.
+- [endpoint-channel.md](endpoint-channel.md): A move drains the shards' streams, a new relay opens before the old one is left, and a standalone connection pipelines within a shard.
 - [endpoint-feeds.md](endpoint-feeds.md): Every copy has a feed to each interested worker, so events and invalidations survive a failover.
 - [cluster-commands.md](cluster-commands.md): Each shard reports the slots that it has covered, `EVALSHA` fetches a missing script, and `INFO` shares its rounds.
 - [shared-endpoints.md](shared-endpoints.md): One port for all primaries of a worker was built and removed, because one shard delayed the others.

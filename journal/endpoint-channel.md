@@ -12,7 +12,8 @@ so an ordinary request may cost nothing for each pair of connection and shard. [
 | How a reply finds its request | A ring of requests in each stream | One blocked pop keeps the ring from advancing, so it needs an overflow table | No |
 | | The tag has the channel's index and the sequence number | No table. The end of a stream visits the channels that have requests. | Yes |
 | The order of a slot that moves | Each request remembers its stream and attempt, and each send checks the earlier ones | A scan for each request during a resharding | No |
-| | A move ends the streams of both shards | The rules about attempts hold by construction. Blocked commands of those shards are resent, and their watches are lost. | Yes |
+| | A move ends the streams of both shards (built first) | The rules about attempts hold by construction. But each move of a resharding starts the source's slow requests again, and aborts its watches. | No |
+| | It ends the target's, and the source's only if that has a request of a moved slot | The same, for one scan at each move | Yes |
 | Requests around a blocking command | Pipeline them, as a gateway does | Deadlines, `CLIENT UNBLOCK` and closing need state for each request | No |
 | | It is alone on its connection | A pipeline of `BLPOP` takes a commit for each. `XREAD` without `BLOCK` is exempt. | Yes |
 | A shard that has no stream | Send the connection's later requests to the other shards | Their replies would wait anyway, so it saves one round trip after a failover | No |

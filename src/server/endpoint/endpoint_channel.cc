@@ -102,7 +102,7 @@ void EndpointChannel::record_own_reply() {
   if (!routing_) return;
   routing_->unstored_replies.add_reply(
       {routing_->source.get_request_identity().stamp, /*attempt=*/0, std::nullopt},
-      streams_.get_ended_stream_count());
+      streams_.get_route_change_count());
 }
 
 std::optional<shard::Stamp> EndpointChannel::find_first_unanswered_stamp() const {
@@ -431,7 +431,7 @@ bool EndpointChannel::prepare_unusual_request(Request& request, SequenceNumber s
   if (routing_ && request.may_write &&
       routing_->unstored_replies.delays_write(describe_reply(request, stream.get_attempt()),
                                               has_total_order_,
-                                              streams_.get_ended_stream_count()) &&
+                                              streams_.get_route_change_count()) &&
       !reach_injection_point("bug_send_behind_unstored_reply")) {
     request_acknowledgement();
     return false;
@@ -529,7 +529,7 @@ void EndpointChannel::drop_sent_watch() {
 // --- Blocking commands ---
 
 bool EndpointChannel::prepare_blocking_request(const Request& request) {
-  const bool is_late = unsent_sequence_ != kNoSequence && streams_.get_ended_stream_count() > 0 &&
+  const bool is_late = unsent_sequence_ != kNoSequence && streams_.get_route_change_count() > 0 &&
                        get_blocking_duration() >= kMaxUnresolvedDelay;
   blocking_.may_skip_entries |=
       blocking_.has_unresolved_id && (is_late || request.is_router_resend);

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/fifo_buffer.h"
@@ -106,6 +107,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void handle_script_reads(const ShardStream& stream, RequestTag tag, const ScriptReads& reads);
   void handle_stamp_floor(shard::Stamp floor);
   void handle_stream_end(const ShardStream& stream, LostNode lost_node);
+  // Adds the streams that have a request whose slot has moved to another.
+  void list_outdated_streams(std::set<ShardStream*>& streams) const;
   bool only_waits_for_key() const { return blocking_.is_blocked_on_stream; }
   // Applies the timeout, and sends the replies that have waited for later ones.
   void handle_tick();

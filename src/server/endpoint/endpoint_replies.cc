@@ -53,7 +53,7 @@ bool EndpointChannel::handle_reply(ShardStream& stream, const StreamReply& reply
     // No receipt may carry the reply of a probe, which is not that of its pop.
     const std::uint64_t attempt = blocking_.is_probe ? 0 : request.attempt;
     routing_->unstored_replies.add_reply(describe_reply(request, attempt),
-                                         streams_.get_ended_stream_count());
+                                         streams_.get_route_change_count());
   }
   if (*index == 0) progress_time_ = streams_.get_time();
   const bool is_large = request.has_details || reply.bytes.size() > kMaxUncreditedReplyBytes;
@@ -231,6 +231,14 @@ void EndpointChannel::handle_stream_end(const ShardStream& stream, LostNode lost
   wake();
 }
 
+void EndpointChannel::list_outdated_streams(std::set<ShardStream*>& streams) const {
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    const Request& request = requests_[index];
+    if (request.stream != nullptr && request.stream != &streams_.get_stream(request.slot))
+      streams.insert(request.stream);
+  }
+}
+
 // --- The order of the replies ---
 
 inline void EndpointChannel::hold_reply(Request& request, std::string_view reply) {
@@ -369,7 +377,7 @@ void EndpointChannel::fail_request(std::size_t index) {
   if (request.is_watch) sent_watch_.is_valid = false;
   if (routing_) {
     routing_->unstored_replies.add_reply(describe_reply(request, /*attempt=*/0),
-                                         streams_.get_ended_stream_count());
+                                         streams_.get_route_change_count());
   }
   request.state = State::kAnswered;
   store_failure(index, failure);

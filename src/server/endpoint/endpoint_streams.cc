@@ -158,7 +158,7 @@ void EndpointStreams::suspect_node(const std::string& node_name) const {
 
 void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests,
                                         LostNode lost_node) {
-  ++ended_stream_count_;
+  ++route_change_count_;
   if (!has_requests) return;
   active_channels_.splice(active_channels_.end(), blocked_channels_);
   for (ActiveChannelHook& hook : active_channels_) {
@@ -201,17 +201,29 @@ EndpointStreams::StreamIndex EndpointStreams::find_owner_index(const control::To
   return entry == indexes_by_shard_.end() ? kUnroutedIndex : entry->second;
 }
 
-// Both shards get a new stream: the source so that no request stays there when a later one of its
-// slot goes elsewhere, and the target so that its attempt is above that of every earlier send.
+// A target gets a new stream, so that its attempt is above that of every earlier send. A source
+// does only if it has a request of those slots, which no later one may overtake.
 void EndpointStreams::move_slots(SlotRange slots, const auto& select_index) {
-  std::set<StreamIndex> changed_indexes;
+  std::set<ShardStream*> sources;
+  std::set<ShardStream*> replaced_streams;
   for (std::size_t slot = slots.first; slot <= slots.last; ++slot) {
     const StreamIndex index = select_index(static_cast<Slot>(slot));
     if (index == stream_indexes_.get_value(slot)) continue;
-    changed_indexes.insert({index, stream_indexes_.exchange_value(slot, index)});
+    sources.insert(streams_[stream_indexes_.exchange_value(slot, index)].get());
+    replaced_streams.insert(streams_[index].get());
     held_slots_.erase(slot);
   }
-  for (const StreamIndex index : changed_indexes) streams_[index]->handle_slot_move();
+  if (!sources.empty()) {
+    ++route_change_count_;
+    for (ChannelList* channels : {&active_channels_, &blocked_channels_}) {
+      for (ActiveChannelHook& hook : *channels)
+        get_channel(hook).list_outdated_streams(replaced_streams);
+    }
+  }
+  for (const std::unique_ptr<ShardStream>& stream : streams_) {
+    if (replaced_streams.contains(stream.get())) stream->handle_slot_move();
+    if (sources.contains(stream.get())) stream->wake_waiters();
+  }
   has_single_shard_ =
       stream_indexes_.get_value(0) != kUnroutedIndex && stream_indexes_.is_uniform();
 }

@@ -87,8 +87,8 @@ class EndpointStreams {
   ContextTable& get_contexts() { return contexts_; }
   // Returns the limit of one channel's unanswered requests.
   std::size_t get_max_request_count() const { return max_request_count_; }
-  // Counts the active streams that have ended.
-  std::uint64_t get_ended_stream_count() const { return ended_stream_count_; }
+  // Counts the ends of active streams, and the moves of slots.
+  std::uint64_t get_route_change_count() const { return route_change_count_; }
   // Returns the time as of the last update. It stands still while this worker is idle or stalled,
   // so that such a stall is not taken for one of a shard.
   Duration get_time() const { return time_; }
@@ -162,7 +162,7 @@ class EndpointStreams {
   std::vector<shard::Stamp> blocked_stamps_;
   Duration blocked_tick_time_{};
   shard::ClientId last_client_id_ = 0;
-  std::uint64_t ended_stream_count_ = 0;
+  std::uint64_t route_change_count_ = 0;
   std::size_t draining_stream_count_ = 0;
   MonotonicTime clock_time_;  // This corresponds to `time_`.
   Duration tick_time_{};

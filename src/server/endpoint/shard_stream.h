@@ -76,7 +76,7 @@ class ShardStream {
   void set_route(const control::ShardRoute* route, const control::CopyAddress* gateway);
   // Ends the active stream at once. The next has a higher attempt.
   void restart_stream();
-  // The shard has gained or lost slots. Its active stream drains, and the next becomes active only
+  // The shard has gained slots, or lost some with requests. Its active stream drains, and the next becomes active only
   // when no shard's stream does.
   void handle_slot_move();
   // Another shard's relay on `node_name` is silent.

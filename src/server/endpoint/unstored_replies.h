@@ -23,11 +23,11 @@ class UnstoredReplies {
 
   std::size_t get_count() const { return entries_.size(); }
 
-  // `ended_stream_count` is EndpointStreams::get_ended_stream_count().
-  void add_reply(const Entry& entry, std::uint64_t ended_stream_count) {
-    if (entries_.empty()) current_stream_count_ = ended_stream_count;
+  // `route_change_count` is EndpointStreams::get_route_change_count().
+  void add_reply(const Entry& entry, std::uint64_t route_change_count) {
+    if (entries_.empty()) valid_change_count_ = route_change_count;
     only_attempt_ = entries_.empty() || entry.attempt == only_attempt_ ? entry.attempt : 0;
-    if (entry.attempt == 0 || !entry.slot) current_stream_count_.reset();
+    if (entry.attempt == 0 || !entry.slot) valid_change_count_.reset();
     entries_.push_back(entry);
   }
 
@@ -37,8 +37,8 @@ class UnstoredReplies {
 
   // Returns whether `write` must wait for an acknowledgement.
   bool delays_write(const Entry& write, bool has_total_order,
-                    std::uint64_t ended_stream_count) const {
-    if (write.slot && current_stream_count_ == ended_stream_count &&
+                    std::uint64_t route_change_count) const {
+    if (write.slot && valid_change_count_ == route_change_count &&
         (!has_total_order || only_attempt_ == write.attempt)) {
       return false;
     }
@@ -51,8 +51,8 @@ class UnstoredReplies {
 
  private:
   std::vector<Entry> entries_;
-  // While this many streams have ended, each entry is from the active stream of its slot.
-  std::optional<std::uint64_t> current_stream_count_;
+  // While the routes have changed this often, each entry is from the active stream of its slot.
+  std::optional<std::uint64_t> valid_change_count_;
   std::uint64_t only_attempt_ = 0;  // Unless this is 0, every entry has it.
 };
 

@@ -140,6 +140,24 @@ TEST_F(EndpointChannelTest, MoveWaitsBrieflyForTheRepliesOfTheSource) {
   EXPECT_THAT(list_requests(1), ElementsAre("SET b 2", "SET b 3"));
 }
 
+TEST_F(EndpointChannelTest, MoveOfAnUnusedSlotInterruptsNothingOnItsSource) {
+  client_.send_commands({"WATCH b", "SORT b"});
+  move_key("c", 1);
+  EXPECT_FALSE(get_last_request(0).has_flag(kIsResend));
+  client_.send_commands({"MULTI", "INCR b", "EXEC"});
+  EXPECT_FALSE(get_last_request(0).has_flag(kHasLostWatch));
+}
+
+TEST_F(EndpointChannelTest, WatchOfASlotThatMovesAwayAndBackIsLost) {
+  client_.send_commands({"WATCH b"});
+  get_stream(0).send_reply("+OK");
+  endpoint_.run_until_idle();
+  move_key("b", 1);
+  move_key("b", 0);
+  client_.send_commands({"MULTI", "INCR b", "EXEC"});
+  EXPECT_TRUE(get_last_request(0).has_flag(kHasLostWatch));
+}
+
 TEST_F(EndpointChannelTest, CrashedRelayIsReplacedAtOnce) {
   client_.send_commands({"INCR b"});
   EXPECT_EQ(get_stream(0).node_name, "a");
