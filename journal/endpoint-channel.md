@@ -52,7 +52,10 @@ Credit is for each client and shard. Sixty clients that pipelined reads of 1 MB 
 | The endpoint reserves the exact size of a reply in parts, and gives a pipeline's output the lowest priority | 541 MiB | 539 to 558 MiB |
 | It also counts that output twice | 541 MiB | 539 to 554 MiB |
 
-A smaller window for each client was rejected, because a thousand clients with one large reply each would still exceed any limit.
+Stopping the whole gateway was too much: behind 150 such clients, another client's `SET` timed out. Each client now gets one large reply at a time while the streams are congested, and short memory stops only reads.
+The smaller window alone would not do, because a thousand clients with one large reply each still exceed any limit.
+
+Another timeout had counted twice: `EVALSHA` took 3.5 s without a quorum, after looking for its script on its own shard and then on all. The first failure now ends the search, and fails the request.
 
 ## `XREAD` with `$`
 

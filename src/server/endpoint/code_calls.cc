@@ -20,8 +20,9 @@ SlotRanges subtract_from_all_slots(const SlotRanges& ranges) {
   return make_slot_ranges(~make_slot_set(ranges));
 }
 
-// Asks the shard of `first_slot`, and the others only if that lacks a script.
-void find_scripts(const SharedCall& call, Arguments shas, Slot first_slot,
+// Asks the shard of `first_slot`, and the others only if that lacks a script. With
+// `needs_first_shard`, its failure ends the search, which would otherwise take a second timeout.
+void find_scripts(const SharedCall& call, Arguments shas, Slot first_slot, bool needs_first_shard,
                   const std::function<void(const ScriptSlots&)>& finish) {
   std::vector<std::string_view> command{"SCRIPT", "EXISTS"};
   command.insert(command.end(), shas.begin(), shas.end());
@@ -35,7 +36,9 @@ void find_scripts(const SharedCall& call, Arguments shas, Slot first_slot,
   };
   call->submit_part(command, make_scope(first_slot), [=](const ShardPart& part) {
     if (!part.failure) record_scripts(part);
-    if (std::ranges::count(*slots, std::optional<Slot>()) == 0) return finish(*slots);
+    if ((part.failure && needs_first_shard) ||
+        std::ranges::count(*slots, std::optional<Slot>()) == 0)
+      return finish(*slots);
     call->cover_slots({.command = OwnedArguments(command),
                        .continues_after_failure = true,
                        .handle_part = record_scripts,
@@ -92,19 +95,21 @@ void start_script_load(const SharedCall& call) {
 }
 
 void start_script_exists(const SharedCall& call) {
-  find_scripts(call, call->get_arguments().subspan(2), 0, [call](const ScriptSlots& slots) {
-    call->finish_with_writer([&](resp::ReplyWriter& writer) {
-      writer.write_array_header(slots.size());
-      for (const std::optional<Slot>& slot : slots) writer.write_integer(slot ? 1 : 0);
-    });
-  });
+  find_scripts(call, call->get_arguments().subspan(2), 0, /*needs_first_shard=*/false,
+               [call](const ScriptSlots& slots) {
+                 call->finish_with_writer([&](resp::ReplyWriter& writer) {
+                   writer.write_array_header(slots.size());
+                   for (const std::optional<Slot>& slot : slots) writer.write_integer(slot ? 1 : 0);
+                 });
+               });
 }
 
 void start_script_show(const SharedCall& call) {
-  find_scripts(call, call->get_arguments().subspan(2), 0, [call](const ScriptSlots& slots) {
-    call->submit_part(call->get_arguments(), make_scope(slots.front().value_or(0)),
-                      std::bind_front(&ClusterCall::finish_with_part, call));
-  });
+  find_scripts(call, call->get_arguments().subspan(2), 0, /*needs_first_shard=*/false,
+               [call](const ScriptSlots& slots) {
+                 call->submit_part(call->get_arguments(), make_scope(slots.front().value_or(0)),
+                                   std::bind_front(&ClusterCall::finish_with_part, call));
+               });
 }
 
 // The shard of slot 0 decides the reply and the order of concurrent changes.
@@ -126,7 +131,7 @@ void start_library_change(const SharedCall& call) {
 
 void copy_scripts(const SharedCall& call, Slot slot,
                   std::function<void(std::string_view)> handle_script) {
-  find_scripts(call, call->get_arguments(), slot,
+  find_scripts(call, call->get_arguments(), slot, /*needs_first_shard=*/true,
                [call, slot, handle_script = std::move(handle_script)](const ScriptSlots& slots) {
                  ScriptCopier{call, slot, handle_script, slots}.advance();
                });

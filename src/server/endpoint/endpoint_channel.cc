@@ -287,11 +287,26 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
 
 [[gnu::always_inline]] inline void EndpointChannel::finish_submission(Request& request) {
   request.byte_count = request_bytes_.size() - (request.offset - requests_[0].offset);
+  if (expired_preparation_.first != nullptr && try_fail_prepared_request(request)) [[unlikely]] {
+    return;
+  }
   const SequenceNumber sequence = get_next_sequence() - 1;
   if (unsent_sequence_ == kNoSequence && try_send_request(request, sequence)) [[likely]] {
     return;
   }
   unsent_sequence_ = std::min(unsent_sequence_, sequence);
+}
+
+bool EndpointChannel::try_fail_prepared_request(const Request& request) {
+  const auto [stream, time] = expired_preparation_;
+  if (!request.is_internal) expired_preparation_ = {};
+  if (stream != &streams_.get_stream(request.slot) ||
+      streams_.get_time() - time > EndpointStreams::kTickInterval) {
+    return false;
+  }
+  fail_request(requests_.size() - 1);
+  wake();
+  return true;
 }
 
 void EndpointChannel::update_context() {

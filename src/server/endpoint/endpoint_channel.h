@@ -221,6 +221,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   Request* try_add_client_request(Slot slot, std::uint32_t command_flags, Ordering ordering);
   Request& add_request(Slot slot, bool may_write);
   void finish_submission(Request& request);
+  // Returns true after failing the newest request, whose preparation has used up its timeout.
+  bool try_fail_prepared_request(const Request& request);
   void update_context();
   void send_requests();
   // These five return false if the request, or a part of it, must wait.
@@ -288,6 +290,9 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   SequenceNumber partial_sequence_ = kNoSequence;  // Only `partial_bytes_` of it have been sent.
   std::size_t partial_bytes_ = 0;
   const ShardStream* awaited_stream_ = nullptr;
+  // An internal request that has prepared the current one has timed out on this stream at this
+  // time.
+  std::pair<const ShardStream*, Duration> expired_preparation_;
   SentWatch sent_watch_;
   std::vector<ShardStream*> withholding_streams_;  // See EndpointStream::resume_client().
   std::map<SequenceNumber, Details> details_;

@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kMaxPooledSessionCount = 16;
 // One client's huge reply delays no other.
 constexpr std::size_t kMinThrottlingClientCount = 3;
+constexpr std::size_t kMinCongestingClientCount = 8;
 
 }  // namespace
 
@@ -75,12 +76,13 @@ void EndpointExecutor::send_all_backlogs(bool must_send_all) {
 void EndpointExecutor::update_throttle() {
   const MemoryBudget* const budget = get_port().get_context().memory_budget;
   std::size_t client_count = 0;
-  if (budget != nullptr && budget->is_exhausted(MemoryUse::kWrite)) {
-    for (const auto& [index, stream] : streams_) client_count += stream->get_sending_client_count();
-  }
-  if (!std::exchange(is_throttled_, client_count >= kMinThrottlingClientCount) || is_throttled_)
-    return;
-  shared_session_.wake();
+  for (const auto& [index, stream] : streams_) client_count += stream->get_sending_client_count();
+  const bool was_congested =
+      std::exchange(is_congested_, client_count >= kMinCongestingClientCount);
+  const bool was_throttled =
+      std::exchange(is_throttled_, client_count >= kMinThrottlingClientCount && budget != nullptr &&
+                                       budget->is_exhausted(MemoryUse::kWrite));
+  if ((!was_congested || is_congested_) && (!was_throttled || is_throttled_)) return;
   for (EndpointSession& session : own_sessions_) session.wake();
 }
 

@@ -57,9 +57,14 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
       send_all_backlogs(/*must_send_all=*/false);
     }
   }
-  // Returns whether the large replies of several clients wait for their streams while the memory is
-  // short. Any request could add another, so none executes. Call the second after either changes.
+  // While the large replies of many clients wait for their streams, each gets one at a time.
+  bool has_credit(const RelayedClient& client) const {
+    return is_congested_ ? client.uncredited_bytes == 0 : client.has_credit();
+  }
+  // Returns whether those of several wait while the memory is short. Any read could add another, so
+  // only the writes of the shared session execute.
   bool is_throttled() const { return is_throttled_; }
+  // Follows a change of the backlogs.
   void update_throttle();
   void add_acknowledgement_waiter() { has_acknowledgement_waiters_ = true; }
   void wake_acknowledgement_waiters();
@@ -80,6 +85,7 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
 
   PrimaryStream& primary_stream_;
   bool has_backlogs_ = false;
+  bool is_congested_ = false;
   bool is_throttled_ = false;
   bool is_tick_due_ = false;
   bool has_ended_parts_ = false;

@@ -356,6 +356,9 @@ void EndpointChannel::handle_tick() {
     }
     // No later request of its slot may precede it, and its stream may have only a part of it.
     if (request.state == State::kSent) stream.restart_stream();
+    stream.record_timeout();
+    if (request.is_internal && client_.get_request_state() == RequestState::kAuthorizing)
+      expired_preparation_ = {&stream, now};
     fail_request(0);
     release_held_replies(/*may_run_callbacks=*/false);
     wake();

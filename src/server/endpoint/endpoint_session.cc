@@ -24,6 +24,11 @@ shard::RequestIdentity get_identity(const RelayedRequest& request) {
           .is_resend = (request.flags & (kIsResend | kIsInternalRead)) == kIsResend};
 }
 
+// `queue` is null unless the request is a block.
+bool may_write(const CommandSpec& spec, const CommandQueue* queue) {
+  return ((queue != nullptr ? queue->flags : spec.flags) & kWriteFlags) != 0;
+}
+
 // Returns whether the command may leave state in its session, or may wait there for its own reason.
 bool needs_own_session(const CommandSpec& spec) {
   if (spec.handler == nullptr) return !spec.has_flag(kExecutesQueue | kHasToken);
@@ -71,11 +76,11 @@ bool EndpointSession::is_cancelled() const {
 bool EndpointSession::can_execute() const {
   if (has_pending_request() || is_output_full(/*socket_bytes=*/0)) return false;
   if (client_ == nullptr) [[likely]] {
-    return get_stream().is_serving() && !is_closed_ && !executor_.is_throttled();
+    return get_stream().is_serving() && !is_closed_;
   }
   // The attempt that consumes a slow request has no effect, and releases its memory.
   return get_executor().has_finished_slow_request() ||
-         (!follows_shared_reply_ && client_->has_credit() && !executor_.is_throttled() &&
+         (!follows_shared_reply_ && executor_.has_credit(*client_) && !executor_.is_throttled() &&
           !is_cancelled() && !has_abandoned_pop());
 }
 
@@ -213,11 +218,9 @@ void EndpointSession::apply_users() {
 [[gnu::always_inline]] inline Dispatch EndpointSession::dispatch_request(ClientRequest& request) {
   RelayedRequest& relayed = get_current_request();
   const CommandQueue* const queue = find_command_queue();
-  const bool may_write =
-      ((queue != nullptr ? queue->flags : request.spec->flags) & kWriteFlags) != 0;
   awaits_acknowledgement_ = false;
   const shard::Decision decision = relayed.get_path().get_recorder().check_request(
-      get_identity(relayed), may_write, get_output().get_gate());
+      get_identity(relayed), may_write(*request.spec, queue), get_output().get_gate());
   if (decision.verdict != Verdict::kExecute) [[unlikely]] {
     return apply_decision(decision);
   }
@@ -439,6 +442,7 @@ void EndpointSession::skip_request() {
   RelayedClient* const client = stream.find_client(relayed.get_path(), relayed.client_id);
   const bool is_ordinary =
       !relayed.details && !needs_own_session(*request.spec) &&
+      (!executor_.is_throttled() || may_write(*request.spec, find_command_queue())) &&
       (relayed.flags & (kFollowsWatch | kHasLostWatch)) == 0 &&
       ((relayed.flags & kFollowsSingleRead) == 0 ||
        executor_.get_read_session().find_last_held_request(relayed) == nullptr ||
@@ -446,7 +450,7 @@ void EndpointSession::skip_request() {
   const bool is_dropped =
       !relayed.get_path().is_active() || (client != nullptr && client->is_aborted);
   if (is_ordinary && !is_dropped &&
-      (client == nullptr || (!client->session && client->has_credit()))) [[likely]] {
+      (client == nullptr || (!client->session && executor_.has_credit(*client)))) [[likely]] {
     return false;
   }
   if (is_waiting()) undo_wait();

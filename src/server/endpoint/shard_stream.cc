@@ -128,6 +128,10 @@ bool ShardStream::is_unavailable() const {
          streams_.get_time() - interruption_time_ >= streams_.get_options().request_timeout;
 }
 
+void ShardStream::record_timeout() {
+  interruption_time_ = streams_.get_time() - streams_.get_options().request_timeout;
+}
+
 void ShardStream::record_watch() { watch_time_ = streams_.get_time(); }
 
 void ShardStream::wake_waiters() {

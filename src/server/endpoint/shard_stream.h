@@ -40,8 +40,10 @@ class ShardStream {
   EndpointStream* find_accepting_stream() const { return accepting_stream_; }
   // Returns 0 while no stream is active.
   std::uint64_t get_attempt() const { return attempt_; }
-  // Returns whether no stream has been active for as long as a request may wait.
+  // Returns whether no stream has been active for as long as a request may wait, or since the
+  // timeout of one.
   bool is_unavailable() const;
+  void record_timeout();
   // These two return when the primary last reported a slow request, and one for which all wait.
   Duration get_running_time() const { return running_time_; }
   Duration get_shared_running_time() const { return shared_running_time_; }
@@ -76,8 +78,8 @@ class ShardStream {
   void set_route(const control::ShardRoute* route, const control::CopyAddress* gateway);
   // Ends the active stream at once. The next has a higher attempt.
   void restart_stream();
-  // The shard has gained slots, or lost some with requests. Its active stream drains, and the next becomes active only
-  // when no shard's stream does.
+  // The shard has gained slots, or lost some with requests. Its active stream drains, and the next
+  // becomes active only when no shard's stream does.
   void handle_slot_move();
   // Another shard's relay on `node_name` is silent.
   void suspect_node(const std::string& node_name);

@@ -213,12 +213,25 @@ TEST_F(EndpointChannelTest, RequestsOfAStalledShardEndWithinTwoSeconds) {
   EXPECT_THAT(client_.take_replies(), ElementsAre("UNCERTAIN", "UNAVAILABLE", "1"));
   EXPECT_TRUE(first_stream.is_closed);
   client_.send_commands({"INCR b", "INCR c", "INCR b"});
-  endpoint_.advance_time(1800ms);
   EXPECT_THAT(client_.take_replies(), ElementsAre("UNAVAILABLE", "UNAVAILABLE", "UNAVAILABLE"));
   endpoint_.leaderless_shards.clear();
   endpoint_.advance_time(100ms);
   client_.send_commands({"INCR b"});
   EXPECT_THAT(list_requests(0), ElementsAre("INCR b"));
+}
+
+TEST_F(EndpointChannelTest, RequestWhosePreparationHasTimedOutGetsNoSecondTimeout) {
+  ClientConnection& connection = client_.connection.get_connection();
+  connection.enter_state(RequestState::kExecuting);
+  connection.enter_state(RequestState::kAuthorizing);
+  client_.get_channel().submit_internal_request(0, "SCRIPT EXISTS sha\r\n", /*may_write=*/false,
+                                                [&](const Failure*, std::string_view) {
+                                                  connection.enter_state(RequestState::kWaiting);
+                                                  connection.wake();
+                                                });
+  client_.send_commands({"EVALSHA sha 1 b"});
+  endpoint_.advance_time(1800ms);
+  EXPECT_THAT(client_.take_replies(), ElementsAre("UNAVAILABLE"));
 }
 
 TEST_F(EndpointChannelTest, StallOfTheEndpointItselfEndsNoRequest) {
