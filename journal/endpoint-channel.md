@@ -62,6 +62,11 @@ Another timeout had counted twice: `EVALSHA` took 3.5 s without a quorum, after 
 A [gateway](unreported-xread.md) compares the last IDs on its copy. An endpoint has none. If a failure has delayed such a read by 50 ms, it looks at the IDs that the primary has resolved, and refuses the read unless each is `0-0`
 or a generated one from before the request. A wrong clock only turns an error into a read that began late, or the reverse.
 
+## Open: large commands during a resharding
+
+A new stream has a higher path, whose fence cancels the running commands of the old one. A `ZUNIONSTORE` of 4 s got no reply within 15 s while a slot moved to and from its shard twice a second; on a direct address it took 5.4 s.
+Only a source without requests of the moved slots now keeps its stream. A full fix needs a fence for each slot, or a move that waits for such a command.
+
 ## Result
 
 One client increments a key without a token. Each site has three data nodes, the sites are 1 ms apart, and other builds were running. The figures are the longest waits of two runs, in which no request failed.
