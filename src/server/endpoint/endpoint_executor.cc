@@ -140,6 +140,8 @@ void EndpointExecutor::report_progress() {
   if ((own_sessions_.empty() && !is_shared_session_waiting) || !primary_stream_.is_serving())
     return;
   start_progress_reports();
+  // It may have stayed because the shard was offloaded, with a wait that nothing else ends.
+  if (shared_session_.get_request_state() == RequestState::kWaiting) shared_session_.wake();
   const MonotonicTime now = get_port().read_clock();
   if (now < next_progress_time_) return;
   next_progress_time_ = now + kProgressInterval - (shard::Shard::kTickInterval / 2);

@@ -461,6 +461,20 @@ TEST_P(EndpointStreamTest, WriteBehindALargeReadWaitsForItsAcknowledgement) {
   EXPECT_THAT(run_until_idle(), ElementsAre("1 :1"));
 }
 
+TEST_P(EndpointStreamTest, WriteThatAwaitsAnAcknowledgementDuringASlowRequestDelaysNoOther) {
+  execute({{1, {"SET", "large", std::string(100'000, 'x')}}});
+  acknowledge_all();
+  execute({{1, {"GET", "large"}}});
+  send(2, kSlowScript);
+  carry_frames();
+  send(1, {"DEL", "large"});
+  send(3, {"INCR", "k"});
+  carry_frames();
+  EXPECT_THAT(run_until_idle(), UnorderedElementsAre("2 :1", "3 :2"));
+  endpoint_->stream.acknowledge_replies({0, 1}, last_stamp_);
+  EXPECT_THAT(run_until_idle(), ElementsAre("1 :1"));
+}
+
 TEST_P(EndpointStreamTest, RedirectionFollowsTheEarlierRepliesAndStopsTheLaterRequests) {
   const Slot slot = get_key_slot("k");
   node_.copy.shard.correct_slots(0, {{slot, slot}});
