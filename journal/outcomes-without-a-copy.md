@@ -24,6 +24,7 @@ The costs are computed for 5,000 routers and 512 shards. Only the chosen options
 | An acknowledgement | One end stamp for each stream | Wrong: a receipt moves with its slot to a shard whose stream knows nothing of the request | No |
 | | One end stamp for the origin | A pop that blocks for an hour keeps all later receipts | As the short form, which rides on receipts |
 | | An end stamp and the pending stamps below it | 8 B for each blocked client. The primary logs only those that have a receipt. | As the long form |
+| | Also ranges of pending stamps | Four stalled pipelines of a router exceeded the list's limit of 65,536 stamps, and nothing later was acknowledged | For routers |
 | The table's storage | Hidden keys of the database | Undo, snapshots and moves come for free, but each write inserts and later deletes a second key on every copy | No |
 | | One queue of bytes for each origin, sorted only when a resend arrives | Its own section in snapshots, and its own record in moves | Yes |
 
@@ -71,10 +72,11 @@ The cost is one copy of the reply. A change of the slot's primary still loses it
 
 ## What the simulator found
 
-`tests/simulation/endpoint_fault_test.cc` runs the production endpoints and routers. It found no second execution and no reordering, but two needless errors, and a gap in its own checker.
+`tests/simulation/endpoint_fault_test.cc` runs the production endpoints and routers. It found no second execution and no reordering, but a hang, two needless errors, and a gap in its own checker.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
+| All of a site's requests for one shard hung | A write had to wait for an acknowledgement while the shard was offloaded, so it stayed in the shared session. Nothing woke it there, and the acknowledgement queued behind it. | Each change of the shard's state wakes a waiting shared session | `WriteThatAwaitsAnAcknowledgementDuringASlowRequestDelaysNoOther`; 1 of 3,000 runs |
 | One paused node gave a router's client `UNCERTAIN` | A request is not resent once it has been on two stopped nodes. Each shard's stream remembered its own last loss, so a request whose slot moved counted one node twice. | The request remembers the node | `RouterFaults.FailureOfTheEndpointCausesNoError`, in about 1 of 100 seeds |
 | An `EXEC` without any `WATCH` got a conflict | A read behind a lost `WATCH` marked its session on the new stream, to which the endpoint sends no `UNWATCH` | Only `WATCH` and `EXEC` mark it | `ReadBehindALostWatchDoesNotAbortALaterBlock` |
 | A write took effect after its reply `WRONGTYPE` | It was the repetition of a write with a token, on another connection. An error leaves the token unused, and the first attempt, which had got `UNCERTAIN`, arrived later. | The checker lets that attempt take effect | |

@@ -19,7 +19,9 @@ constexpr std::size_t kTypicalReplyBytes = 320;
 }  // namespace
 
 bool is_acknowledged(const Acknowledgement& acknowledgement, Stamp stamp) {
-  return stamp < acknowledgement.end_stamp &&
+  const auto& ranges = acknowledgement.pending_ranges;
+  const auto range = std::ranges::upper_bound(ranges, stamp, {}, &std::pair<Stamp, Stamp>::second);
+  return stamp < acknowledgement.end_stamp && (range == ranges.end() || stamp < range->first) &&
          !std::ranges::binary_search(acknowledgement.pending_stamps, stamp);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/slot.h"
@@ -64,7 +65,7 @@ struct RequestIdentity {
 // Names the requests that an origin will never resend, because it has their replies or has given
 // them up. It describes the whole origin and not one stream, because receipts move with slots.
 struct Acknowledgement {
-  // It covers the stamps below this, except `pending_stamps`.
+  // It covers the stamps below this, except `pending_stamps` and `pending_ranges`.
   Stamp end_stamp = 0;
   // This is the highest attempt of this generation on which a request was sent that was then given
   // up without its reply, as after a timeout. That send must not execute once its receipt is gone.
@@ -73,6 +74,8 @@ struct Acknowledgement {
   // `end_stamp`. A stream then needs the list after about as many requests as it has stamps, at
   // least 256, a second after its last request, and promptly during Verdict::kAwaitAcknowledgement.
   std::vector<Stamp> pending_stamps;
+  // These ascend too, and each has a first stamp and an end. A router lists whole pipelines.
+  std::vector<std::pair<Stamp, Stamp>> pending_ranges = {};
 };
 
 }  // namespace keelkv::shard

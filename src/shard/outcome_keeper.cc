@@ -221,7 +221,7 @@ void OutcomeKeeper::log_deletion(Origin& origin) {
   bool deletes_replies = false;
   for (const Stamp stamp : list_stored_stamps(*origin.entry)) {
     if (stamp >= acknowledgement.end_stamp) continue;
-    if (std::ranges::binary_search(acknowledgement.pending_stamps, stamp)) {
+    if (!is_acknowledged(acknowledgement, stamp)) {
       deletion.kept_stamps.push_back(stamp);
     } else {
       deletes_replies = true;

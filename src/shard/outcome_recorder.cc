@@ -21,9 +21,12 @@ static_assert(KeptReplies::kMaxCarriedBytes + kMaxReplyBytes + kKiB <= kMaxRecei
 
 // Returns the stamp below which `acknowledgement` covers every request.
 Stamp get_contiguous_end(const Acknowledgement& acknowledgement) {
-  return acknowledgement.pending_stamps.empty()
-             ? acknowledgement.end_stamp
-             : std::min(acknowledgement.end_stamp, acknowledgement.pending_stamps.front());
+  Stamp end_stamp = acknowledgement.end_stamp;
+  if (!acknowledgement.pending_stamps.empty())
+    end_stamp = std::min(end_stamp, acknowledgement.pending_stamps.front());
+  if (!acknowledgement.pending_ranges.empty())
+    end_stamp = std::min(end_stamp, acknowledgement.pending_ranges.front().first);
+  return end_stamp;
 }
 
 }  // namespace
@@ -222,6 +225,7 @@ void OutcomeRecorder::acknowledge(const Acknowledgement& acknowledgement) {
   if (acknowledgement.end_stamp >= latest.end_stamp) {
     latest.end_stamp = acknowledgement.end_stamp;
     latest.pending_stamps = acknowledgement.pending_stamps;
+    latest.pending_ranges = acknowledgement.pending_ranges;
   } else if (!latest.pending_stamps.empty()) {
     // A form without a list may follow one with a list, and end before it.
     std::erase_if(latest.pending_stamps,

@@ -7,7 +7,6 @@ using namespace router;
 
 // The sessions stop at kMaxLinkQueuedBytes, so only a router that sends without reading reaches it.
 constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
-constexpr std::size_t kMaxPendingStampCount = 65536;
 constexpr std::size_t kMaxAddressBytes = 256;
 // Tickets are renewed, and follow a confirmation of the users, at this interval.
 constexpr Duration kRefreshInterval = 1s;
@@ -65,21 +64,19 @@ Status RouterLink::handle_frame(const Heartbeat& frame) {
 Status RouterLink::handle_frame(const AcknowledgeOrigin& frame) {
   if (!origin_) return make_protocol_error("an acknowledgement precedes Attach");
   Stamp end_stamp = frame.end_stamp;
-  std::vector<Stamp> stamps;
+  std::vector<std::pair<Stamp, Stamp>> ranges;
   for (const StampRange& range : frame.pending_ranges) {
-    if (!stamps.empty() && range.first <= stamps.back())
+    if (!ranges.empty() && range.first < ranges.back().second)
       return make_protocol_error("the pending stamps do not ascend");
-    if (range.first >= frame.end_stamp ||
-        range.count >
-            std::min(kMaxPendingStampCount - stamps.size(), frame.end_stamp - range.first)) {
-      end_stamp = std::min(range.first, frame.end_stamp);
+    if (range.first >= end_stamp || range.count > end_stamp - range.first ||
+        ranges.size() == kMaxPendingRangeCount) {
+      end_stamp = std::min(range.first, end_stamp);
       break;
     }
-    for (std::uint64_t index = 0; index < range.count; ++index)
-      stamps.push_back(range.first + index);
+    ranges.emplace_back(range.first, range.first + range.count);
   }
   origin_->acknowledgement.end_stamp = end_stamp;
-  origin_->acknowledgement.pending_stamps = std::move(stamps);
+  origin_->acknowledgement.pending_ranges = std::move(ranges);
   return {};
 }
 

@@ -173,7 +173,8 @@ bool ShardStream::acknowledge_context(ContextIndex index) {
   if (const std::shared_ptr<Origin> origin = entry.origin.lock();
       origin && entry.version == state.version) {
     const shard::Acknowledgement& acknowledgement = origin->acknowledgement;
-    const std::size_t pending_count = acknowledgement.pending_stamps.size();
+    const std::size_t pending_count =
+        acknowledgement.pending_stamps.size() + acknowledgement.pending_ranges.size();
     const bool is_overdue =
         streams_.get_time() - state.first_reply_time >= kMaxAcknowledgementDelay;
     const bool is_due = acknowledgement.end_stamp > state.acknowledged_end_stamp &&

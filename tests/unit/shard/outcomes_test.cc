@@ -306,6 +306,18 @@ TEST_F(OutcomesTest, BlockedRequestKeepsOnlyItsOwnReceipt) {
   EXPECT_EQ(TestPath(copy_, {0, 2}).resend(make_resend(1, kSlot, 2)), "popped");
 }
 
+TEST_F(OutcomesTest, StalledPipelineKeepsOnlyItsOwnReceipts) {
+  TestPath first(copy_, {0, 1});
+  for (const Stamp offset : {1, 2, 99'999, 100'000}) first.write(make_request(offset), "reply");
+  first.recorder.acknowledge({.end_stamp = kFirstStamp + 100'001,
+                              .pending_ranges = {{kFirstStamp + 2, kFirstStamp + 100'000}}});
+  first.write(make_request(100'001), "reply");
+  advance_time(copy_, 2s);
+  EXPECT_EQ(get_table().get_reply_bytes(), 3 * (sizeof(ReplyHeader) + 5));
+  TestPath second(copy_, {0, 2});
+  for (const Stamp offset : {2, 99'999}) EXPECT_EQ(second.resend(make_resend(offset)), "reply");
+}
+
 TEST_F(OutcomesTest, AbandonedResendCannotExecuteOnceItsReceiptIsDeleted) {
   TestPath(copy_, {0, 1}).write(make_request(1), "one");
   TestPath second(copy_, {0, 2});
