@@ -23,6 +23,9 @@ Only the chosen options were built. The others' costs are computed for 1.8 M acc
 A range moves only if its target stays below its source. That rule, and not a timer, is what prevents oscillation: each move lowers the sum of the squared loads.
 In the planner's model, a hot shard is spread within 10 s and nothing changes in the following minute.
 
+I first estimated a range by its shard's mean size of a slot. An independent model tester had a leaderboard of 190 MB in the hot slot: its move did not fit, was repeated every 32 s for good, and blocked every later resharding.
+A target's nodes now need room for the whole source, and otherwise only primaries move. A move that has begun still cannot be cancelled.
+
 The counts ignore what a command costs, and the work of gateways and replicas. A worker that slow commands saturate is therefore not relieved.
 `cluster top` could have asked each primary for its keys. The reports travel in the copies' status instead, because the controller needs the slots there anyway, and an operator may reach only a load balancer.
 

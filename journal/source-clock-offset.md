@@ -73,6 +73,8 @@ So does an import that exceeds the limit, which is now 512 MiB.
 
 An independent model tester then found that Valkey 9 keeps an expired field in an `HDEL` of several, and with it the key's deadline, but replicates the deletion of all. 9 of 10 keys lost their deadline, and a following `RENAME` ended the import.
 The import now asks such a source for the key's deadline after each `HDEL` of several fields, and reloads after a `RENAME` of a missing key. `migration/deletion_names_expired_field` is the test.
+That attempt is incomplete. If the new field follows 30 ms later, the answer arrives while the key is absent on the target, and 3 of 5 keys still lost their deadline.
+Remembering each such key until its next write would need memory for every hash with a deadline. Asking whether the source's hash has a live field needs a further right there. Neither was built.
 
 **Cost.** Each checked key gets another write for each distinct deadline. Under a steady load of such commands, a restart of the import or a failover of the source can load the shard again.
 An application that keeps sorting by fields whose lifetimes it refreshes together can keep the import reloading, and so from a cutover.

@@ -129,7 +129,7 @@ Status ExpiredFieldCheck::record_write(const client::Request& write) {
   if (is_hash_command) {
     if (commands::is_keyword(name, "hdel")) deleted_field_key_ = key;
     // An expired field among these keeps the key, and the key's deadline, on the source.
-    if (keeps_expired_fields_ && commands::is_keyword(name, "hdel") && command.size() > 3)
+    if (keeps_expired_fields_ && is_any_keyword(name, {"hdel", "hgetdel"}) && command.size() > 3)
       add_unchecked_field(key, std::nullopt);
     if (commands::is_keyword(name, "hsetex") && deleted_field_key == key)
       add_unchecked_field(key, std::nullopt);

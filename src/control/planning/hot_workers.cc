@@ -82,15 +82,15 @@ class ReliefPlanner {
     worker_loads_[target] += load;
   }
 
-  // Returns the coldest shard of the coldest worker whose nodes have room for `byte_count`.
-  Primary* find_target(std::uint64_t byte_count) {
+  // Returns the coldest shard of the coldest worker whose nodes have room for `source_bytes_`.
+  Primary* find_target() {
     const auto get_cost = [this](const Primary& primary) {
       return std::pair(worker_loads_[primary.worker], primary.load);
     };
     const auto has_room = [&](const CopyRecord& copy) {
       const NodeView& node = view_.get_node(copy.node);
-      return !node.is_reachable || node.get_used_bytes() + assigned_bytes_[copy.node] + byte_count <
-                                       kMaxFillRatio * node.capacity_bytes;
+      return !node.is_reachable ||
+             node.get_used_bytes() + source_bytes_ < kMaxFillRatio * node.capacity_bytes;
     };
     Primary* target = nullptr;
     for (Primary& primary : primaries_) {
@@ -106,6 +106,7 @@ class ReliefPlanner {
 
   // Returns whether it has assigned any slot.
   bool spread_slots(Primary& source) {
+    source_bytes_ += source.status->memory_bytes;
     const SlotSet owned_slots = make_slot_set(map_.shards.at(source.status->shard_id).slots);
     const auto get_slots = [&](const SlotLoad& range) {
       return make_slot_set({range.slots}) & owned_slots;
@@ -119,18 +120,14 @@ class ReliefPlanner {
     for (const SlotLoad& range : ranges) {
       const SlotSet slots = get_slots(range);
       if (slots.none()) continue;
-      const std::uint64_t byte_count =
-          source.status->memory_bytes / owned_slots.count() * slots.count();
       const auto load = static_cast<double>(range.accesses_per_second);
-      Primary* const target = find_target(byte_count);
+      Primary* const target = find_target();
       if (target == nullptr || !should_transfer(source.worker, target->worker, load) ||
           !assign_slots(editor_, {target->status->shard_id, make_slot_ranges(slots)})) {
         continue;
       }
       transfer_load(source.worker, target->worker, load);
       target->load += load;
-      for (const CopyRecord& copy : map_.shards.at(target->status->shard_id).copies)
-        assigned_bytes_[copy.node] += byte_count;
       has_assigned_slots = true;
     }
     return has_assigned_slots;
@@ -163,7 +160,9 @@ class ReliefPlanner {
   std::map<WorkerId, double> worker_loads_;
   double total_load_ = 0;
   double mean_worker_load_ = 0;
-  std::map<std::string, std::uint64_t> assigned_bytes_;  // The key is the node.
+  // This is the memory of the shards that give up slots. A hot slot can have nearly all of it, and
+  // a move that does not fit is repeated until it does.
+  std::uint64_t source_bytes_ = 0;
 };
 
 }  // namespace

@@ -6,36 +6,8 @@
 4. The same with a RENAME before step 3 must not end the import.
 """
 
-import time
-
-from regression.migration.sources import Scenario
-from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
-
-KEYS = [f"{{session}}{index}" for index in range(10)]
-
-
-def count_different_deadlines(renames):
-    with Scenario() as scenario:
-        source = scenario.start_server()
-        scenario.start_import(source).wait_until_following()
-        connection = Connection(source.address, 30)
-        for key in KEYS:
-            first_key = f"{key}:first" if renames else key
-            connection.call("HSET", first_key, "live", 1)
-            lifetime_ms = 600_000 if IS_CONTROL else 2
-            connection.call("HSETEX", first_key, "PX", lifetime_ms, "FIELDS", 1, "short", 1)
-            connection.call("PEXPIRE", first_key, 900_000)
-            time.sleep(0.005)
-            connection.call("HDEL", first_key, "short", "live")
-            if renames:
-                connection.call("RENAME", first_key, key)
-            connection.call("HSET", key, "new", 1)
-        if scenario.run_migration("cutover", source).returncode:
-            raise SetupError("the cutover failed")
-        return sum(
-            scenario.target.call("PEXPIRETIME", key) != source.call("PEXPIRETIME", key)
-            for key in KEYS
-        )
+from regression.migration.expired_field_deletions import count_different_deadlines
+from regression.scenario import run_main
 
 
 def main():

@@ -148,8 +148,8 @@ TEST_F(HotWorker, SettingTurnsItOff) {
   expect_no_change();
 }
 
-TEST_F(HotWorker, NoSlotIsAssignedToFullNodes) {
-  cluster_.memory_bytes[0] = ModelCluster::kCapacityBytes * 9 / 10;
+TEST_F(HotWorker, NoSlotIsAssignedUnlessItsWholeShardWouldFit) {
+  cluster_.memory_bytes[0] = ModelCluster::kCapacityBytes / 2;
   heat_first_shard();
   ASSERT_TRUE(cluster_.run_until_idle());
   EXPECT_FALSE(cluster_.map.cluster.has_unequal_shares);
