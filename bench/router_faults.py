@@ -11,7 +11,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -25,22 +25,17 @@ from harness.router import RouterProcess, wait_for_active_node
 FAULT_SECONDS = 2
 COST_SECONDS = 5
 
-Action = Callable[[LocalCluster], object]
-# Each scenario has its fault and its repair.
-FAULTS: dict[str, tuple[Action, Action]] = {
-    "none": (lambda _: None, lambda _: None),
-    "endpoint-crash": (lambda c: c.kill_nodes("data-a1"), lambda c: c.start_nodes("data-a1")),
-    "endpoint-pause": (lambda c: c.pause_nodes("data-a1"), lambda c: c.resume_nodes("data-a1")),
-    "endpoint-stop": (lambda c: c.terminate_node("data-a1"), lambda c: c.start_nodes("data-a1")),
-    "endpoint-drain": (
-        lambda c: c.run_cluster("drain", "--node", "data-a1"),
-        lambda c: c.run_cluster("undrain", "--node", "data-a1"),
-    ),
-    "other-node-crash": (lambda c: c.kill_nodes("data-b1"), lambda c: c.start_nodes("data-b1")),
-    "log-node-crash": (lambda c: c.kill_nodes("log-a1"), lambda c: c.start_nodes("log-a1")),
-    "own-site-pause": (lambda c: c.pause_nodes("a"), lambda c: c.resume_nodes("a")),
-    "own-site-isolation": (lambda c: c.isolate_site("a"), lambda c: c.heal_network()),
-    "other-site-isolation": (lambda c: c.isolate_site("b"), lambda c: c.heal_network()),
+FAULTS: dict[str, Callable[[LocalCluster], object]] = {
+    "none": lambda _: None,
+    "endpoint-crash": lambda cluster: cluster.kill_nodes("data-a1"),
+    "endpoint-pause": lambda cluster: cluster.pause_nodes("data-a1"),
+    "endpoint-stop": lambda cluster: cluster.terminate_node("data-a1"),
+    "endpoint-drain": lambda cluster: cluster.run_cluster("drain", "--node", "data-a1"),
+    "other-node-crash": lambda cluster: cluster.kill_nodes("data-b1"),
+    "log-node-crash": lambda cluster: cluster.kill_nodes("log-a1"),
+    "own-site-pause": lambda cluster: cluster.pause_nodes("a"),
+    "own-site-isolation": lambda cluster: cluster.isolate_site("a"),
+    "other-site-isolation": lambda cluster: cluster.isolate_site("b"),
 }
 
 
@@ -55,35 +50,38 @@ def get_longest_wait_ms(report: Any) -> float:
 
 
 @contextmanager
-def start_router(cluster: LocalCluster, is_relayed: bool) -> Iterator[dict[str, Any]]:
-    """A new router returns to data-a1 without a delay. Only the relayed one is inside site a."""
-    if is_relayed:
-        cluster.start_nodes("router-a")
-        yield cluster.get_router("a")
-        cluster.kill_nodes("router-a")
-        return
-    address, metrics_address = (f"127.0.0.1:{cluster.base_port + offset}" for offset in (998, 999))
-    options = (address, "--metrics-address", metrics_address)
-    with RouterProcess(
-        cluster.directory / "router.log", cluster.get_endpoints(), *options
-    ) as router:
-        router.wait_for_endpoint()
-        yield {"address": address, "metrics_address": metrics_address}
+def start_cluster(is_router_in_site: bool) -> Iterator[tuple[LocalCluster, dict[str, Any]]]:
+    """Yields a new cluster, because earlier faults delay its handovers, and its router."""
+    with ExitStack() as cleanup:
+        directory = Path(
+            cleanup.enter_context(tempfile.TemporaryDirectory(dir=find_memory_directory()))
+        )
+        cluster = cleanup.enter_context(
+            LocalCluster(directory / "cluster", shard_count=12, up_arguments=["--data-nodes", 2])
+        )
+        cluster.wait_until_healthy()
+        router = cluster.get_router("a")
+        if is_router_in_site:
+            cluster.start_nodes("router-a")
+            router = cluster.get_router("a")
+        else:
+            options = (router["address"], "--metrics-address", router["metrics_address"])
+            process = RouterProcess(directory / "router.log", cluster.get_endpoints(), *options)
+            cleanup.enter_context(process).wait_for_endpoint()
+        wait_for_active_node(router["metrics_address"], "data-a1")
+        yield cluster, router
 
 
-def measure_fault(cluster: LocalCluster, name: str, arguments: argparse.Namespace) -> None:
-    inject, repair = FAULTS[name]
+def measure_fault(name: str, arguments: argparse.Namespace) -> None:
     reports = []
     for _ in range(arguments.repeats):
-        cluster.wait_until_healthy()
-        cluster.run_cluster("rebalance")
-        with start_router(cluster, is_relayed=name != "own-site-isolation") as router:
-            wait_for_active_node(router["metrics_address"], "data-a1")
-            with closing(start_load(router["address"], rate=arguments.rate, pipeline=32)) as load:
-                inject(cluster)
-                time.sleep(FAULT_SECONDS)
-                reports.append(load.finish()["measurements"][0])
-        repair(cluster)
+        with (
+            start_cluster(is_router_in_site=name != "own-site-isolation") as (cluster, router),
+            closing(start_load(router["address"], rate=arguments.rate, pipeline=32)) as load,
+        ):
+            FAULTS[name](cluster)
+            time.sleep(FAULT_SECONDS)
+            reports.append(load.finish()["measurements"][0])
     waits = [get_longest_wait_ms(report) for report in reports]
     error_count = sum(report["errors"] + report["retries"] for report in reports)
     print(f"{name} | {statistics.median(waits):.0f} | {max(waits):.0f} | {error_count}", flush=True)
@@ -115,21 +113,13 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("scenarios", nargs="*", default=["cost", *FAULTS])
     arguments = parser.parse_args()
-    with (
-        tempfile.TemporaryDirectory(dir=find_memory_directory()) as directory,
-        LocalCluster(
-            Path(directory) / "cluster",
-            shard_count=12,
-            up_arguments=["--data-nodes", 2],
-        ) as cluster,
-    ):
-        print("scenario | longest wait (ms): median | maximum | errors")
-        for name in arguments.scenarios:
-            if name == "cost":
-                with start_router(cluster, is_relayed=True) as router:
-                    measure_cost(router)
-            else:
-                measure_fault(cluster, name, arguments)
+    print("scenario | longest wait (ms): median | maximum | errors")
+    for name in arguments.scenarios:
+        if name == "cost":
+            with start_cluster(is_router_in_site=True) as (_, router):
+                measure_cost(router)
+        else:
+            measure_fault(name, arguments)
 
 
 if __name__ == "__main__":

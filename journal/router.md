@@ -43,5 +43,8 @@ looks the same, and is far more likely. Stock clients would carry such a request
 | A publisher's messages arrived out of order. | Messages are ordered only for each sending node. | Receivers drop a client's message of an earlier generation once they have had a later one. Waiting instead would not help behind a paused node. | `LateMessageOfAnEarlierPathIsDropped` |
 | A tracking client cached a stale value. | The invalidation of all keys preceded the stored reply of a resent read. | Another follows the replies of resends. | `test_stored_reply_of_a_tracking_client_is_invalidated` |
 | After a short program's router had taken over, nobody listened. | The replaced router had closed its socket. | A router with a program takes no part in takeovers. | `test_router_with_a_program_takes_no_listener_and_can_select_a_port` |
+| A subscription returned after `RESET`. | The next `SUBSCRIBE` of the pipeline hid the change of the subscriptions' size, by which it was noticed. | `RESET` always replaces the list. | `test_subscription_that_a_pipelined_reset_has_ended_stays_ended` |
+| A resolved `XREAD` timed out early. | The endpoint and the router both deducted a delay. | The update says how old its timeout is. | `ResendsTheResolvedFormOfABlockedRequest` |
+| The receiver of a `REDIRECT` kept a stale cache after an outage, and an invalid ID after any change. | Only trackers were closed, and applications watch only the receiver. | A subscriber of `__redis__:invalidate` is closed at each change. The router does not know a RESP3 receiver without that subscription, so that case is open. | `test_subscriber_of_invalidations_is_closed_because_its_id_changes` |
 | A committed block got `EXECABORT`. | The new endpoint refused its only write or its `MULTI`, so the block did not count as writing. | Every rejected resent block gets `UNCERTAIN`, and a refused resent `MULTI` ends the session. | `test_executed_block_is_not_reported_as_refused` |
 | An acknowledged `HELLO` or `SUBSCRIBE` was lost. | A chunk had no update while a later request was delegated, out of a wrong fear that it had changed the state already. | Each chunk has its update. | `test_state_is_kept_while_a_command_for_all_shards_waits` |

@@ -140,19 +140,17 @@ bool ClientSession::send_frames(Connection& link, bool may_start_requests) {
 
 void ClientSession::send_opening(Connection& link) {
   path_.is_open = true;
-  path_.open_time = router_.read_clock();
+  const MonotonicTime now = router_.read_clock();
   path_.replay = state_.subscriptions.bytes + state_.block.bytes;
   write_frame<RouterFrame>(
       link.get_output(),
-      OpenSession{
-          .session_id = id_,
-          .client_address = address_,
-          .ticket = state_.ticket,
-          .flags = state_.flags,
-          .replay_count = state_.subscriptions.request_count + state_.block.request_count,
-          .waiting_duration =
-              requests_.empty() ? Duration::zero() : path_.open_time - waiting_since_,
-          .used_timeout = requests_.empty() ? Duration::zero() : path_.open_time - timeout_start_});
+      OpenSession{.session_id = id_,
+                  .client_address = address_,
+                  .ticket = state_.ticket,
+                  .flags = state_.flags,
+                  .replay_count = state_.subscriptions.request_count + state_.block.request_count,
+                  .waiting_duration = requests_.empty() ? Duration::zero() : now - waiting_since_,
+                  .used_timeout = requests_.empty() ? Duration::zero() : now - timeout_start_});
 }
 
 bool ClientSession::send_input_part(Connection& link, bool may_start_requests) {
@@ -287,8 +285,7 @@ Status ClientSession::apply_update(std::string_view bytes) {
   state_.subscriptions.append(update.subscriptions);
   if (update.resolved_request && !requests_.empty() &&
       path_.sent_bytes >= requests_[0].byte_count) {
-    // Its timeout is what was left of the original when it reached this path.
-    waiting_since_ = std::max(waiting_since_, path_.open_time);
+    waiting_since_ = router_.read_clock() - update.resolved_age;
     const std::size_t new_bytes = update.resolved_request->size();
     const std::size_t old_bytes = std::exchange(requests_[0].byte_count, new_bytes);
     input_.get_tail() = input_.take_elements().replace(0, old_bytes, *update.resolved_request);

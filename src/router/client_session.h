@@ -82,7 +82,6 @@ class ClientSession final : private io::StreamHandler {
     bool has_sent_end = false;
     bool must_acknowledge = false;
     bool must_probe = false;
-    MonotonicTime open_time;
     std::string replay;  // This part of the replayed requests has yet to be sent.
     std::size_t replay_offset = 0;
     // The endpoint knows the stamps of this prefix of `requests_`, and has `sent_bytes` of it.

@@ -7,7 +7,8 @@
 namespace keelkv {
 
 KEELKV_MAP_STRUCT(MessageId, MessageId, source, sequence);
-KEELKV_MAP_STRUCT(router::Attach, RouterAttach, secret, generation, host, port, message_ids);
+KEELKV_MAP_STRUCT(router::Attach, RouterAttach, secret, generation, host, port, message_ids,
+                  silent_node);
 KEELKV_MAP_STRUCT(router::OpenSession, RouterOpenSession, session_id, client_address, ticket, flags,
                   replay_count, waiting_duration, used_timeout);
 KEELKV_MAP_STRUCT(router::EndpointAddress, RouterEndpointAddress, node_name, site, host, port);
@@ -15,7 +16,7 @@ KEELKV_MAP_STRUCT(router::Directory, RouterDirectory, cluster_id, kind, node_nam
                   write_timeout, endpoints);
 KEELKV_MAP_STRUCT(router::Replay, RouterReplay, bytes, request_count);
 KEELKV_MAP_STRUCT(router::StateUpdate, RouterStateUpdate, ticket, clears_subscriptions,
-                  subscriptions, resolved_request);
+                  subscriptions, resolved_request, resolved_age);
 KEELKV_MAP_STRUCT(router::SessionClosed, RouterSessionClosed, session_id, error);
 KEELKV_MAP_STRUCT(router::TicketUser, TicketUser, name, id);
 KEELKV_MAP_STRUCT(router::TicketTracking, TicketTracking, receiver_id, is_broadcast, is_opt_in,

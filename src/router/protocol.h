@@ -76,6 +76,7 @@ struct Attach {
   std::uint16_t port = 0;
   // The endpoint drops the messages up to these, which an earlier path may have delivered.
   std::vector<MessageId> message_ids;
+  std::string silent_node;  // The previous path has ended because this node was silent, if any.
 };
 
 // The endpoint answers with EndpointStatus.
@@ -187,6 +188,7 @@ struct StateUpdate {
   Replay subscriptions;
   // This replaces the oldest unanswered request in a resend, as the IDs of an XREAD replace `$`.
   std::optional<std::string> resolved_request;
+  Duration resolved_age{};  // This much of its timeout has passed.
 };
 
 // A session's output consists of chunks, each of which has whole replies and pushes. The router

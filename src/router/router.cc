@@ -193,6 +193,7 @@ bool Router::is_drained(MonotonicTime now) const {
 
 void Router::change_path(const EndpointSelector::Change& change, MonotonicTime now) {
   ++statistics_.change_counts.at(std::to_underlying(change.cause));
+  std::string silent_node = change.cause == Cause::kSilence ? selector_.find_path()->node_name : "";
   selector_.apply_change(change, now);
   link_ = change.candidate == nullptr ? nullptr : change.candidate->link.get();
   path_change_time_ = now;
@@ -211,7 +212,8 @@ void Router::change_path(const EndpointSelector::Change& change, MonotonicTime n
       .secret = options_.secret,
       .generation = reach_injection_point("bug_router_keeps_generation") ? 1 : ++generation_,
       .host = advertised_address_->host,
-      .port = advertised_address_->port};
+      .port = advertised_address_->port,
+      .silent_node = std::move(silent_node)};
   for (const auto& [id, source] : message_sources_)
     frame.message_ids.push_back({id, source.sequence});
   write_frame<RouterFrame>(link_->get_connection().get_output(), frame);

@@ -61,6 +61,9 @@ class RemoteChannel : public ShardChannel {
   // Appends the requests that execute `queue` on a primary, from MULTI to EXEC, to `bytes`.
   static void encode_block(const CommandQueue& queue, std::string& bytes);
 
+  // The timeout in the bytes of the oldest blocking command counts from this time.
+  MonotonicTime get_timeout_start_time() const { return timeout_start_time_; }
+
  protected:
   static constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
   static constexpr std::string_view kReplyTooLargeError =

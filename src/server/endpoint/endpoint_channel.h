@@ -79,6 +79,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void set_used_timeout(Duration duration) {
     routing_->used_timeout = std::clamp<Duration>(duration, 0s, 1h);
   }
+  // See ShardStream::suspect_node().
+  void suspect_node(const std::string& node_name) const { streams_.suspect_node(node_name); }
   bool is_routed() const { return routing_ != nullptr; }
   // The origin has the replies of this connection's requests up to `stamp`.
   void acknowledge_replies(shard::Stamp stamp);

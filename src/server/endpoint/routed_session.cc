@@ -56,6 +56,9 @@ void RoutedSession::open(ClientConnection& connection, std::shared_ptr<Origin> o
 }
 
 void RoutedSession::finish_restoring() {
+  // Only a disconnection makes its application empty the cache, and ask for the new ID.
+  if (recorder_->receives_invalidations())
+    return abort("it receives invalidations, and its CLIENT ID has changed");
   recorder_->restore_flags(flags_);
   executed_flags_ = recorder_->read_flags();
   if (const std::optional<TicketTracking>& tracking = recorder_->get_tracking()) {
@@ -146,7 +149,7 @@ bool RoutedSession::is_exempt() const {
   const EndpointChannel& channel = *connection_->find_endpoint_channel();
   if (connection_->get_port_executor().get_pause().is_active() || channel.has_exempt_request())
     return true;
-  if (connection_->has_forwarded_request()) return false;
+  if (channel.has_unanswered_request()) return false;
   const CommandSpec* const spec = connection_->get_last_command();
   return connection_->get_request_state() == RequestState::kAuthorizing
              ? is_cluster_change(*spec) || channel.has_unanswered_request()
@@ -229,7 +232,9 @@ void RoutedSession::record_request() {
 
 void RoutedSession::handle_blocking(std::string_view resend_bytes) {
   if (resend_bytes.empty()) return;
-  recorder_->set_resolved_request(resend_bytes);
+  recorder_->set_resolved_request(
+      resend_bytes, connection_->get_port_executor().read_clock() -
+                        connection_->find_endpoint_channel()->get_timeout_start_time());
   connection_->wake();
 }
 

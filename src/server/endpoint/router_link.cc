@@ -1,5 +1,7 @@
 #include "server/endpoint/router_link.h"
 
+#include "server/endpoint/endpoint_channel.h"
+
 namespace keelkv::server {
 namespace {
 
@@ -48,6 +50,7 @@ Status RouterLink::handle_frame(const Attach& frame) {
   origin_ = std::make_shared<Origin>();
   origin_->id = signer_->derive_origin_id() | 1U;
   origin_->generation = frame.generation;
+  if (frame.silent_node != port_.get_context().node_name) silent_node_ = frame.silent_node;
   if (frame.message_ids.size() > kMaxMessageSourceCount)
     return make_protocol_error("too many sources");
   for (const MessageId& id : frame.message_ids) earlier_sequences_[id.source] = id.sequence;
@@ -103,6 +106,10 @@ Status RouterLink::handle_frame(const OpenSession& frame) {
   std::ranges::replace(info.address, ' ', '_');
   if (port_.get_endpoint_kind() == EndpointKind::kCluster) info.endpoint_address = router_address_;
   session->open(*connection, origin_, frame);
+  // That node may also be a relay, whose silence the resends would otherwise have to wait for
+  // again.
+  if (!silent_node_.empty() && connection->get_user() != nullptr)
+    connection->find_endpoint_channel()->suspect_node(std::exchange(silent_node_, {}));
   return {};
 }
 

@@ -107,10 +107,11 @@ class RouterLink final : public io::StreamHandler {
   Host& host_;
   PortExecutor& port_;
   const std::string ticket_key_;
-  // These three are set by Attach.
+  // These four are set by Attach.
   std::optional<router::TicketSigner> signer_;
   std::shared_ptr<Origin> origin_;
   std::string router_address_;
+  std::string silent_node_;
   router::Health health_ = router::Health::kServing;
   router::Stamp min_stamp_ = 0;
   router::Directory directory_;

@@ -81,6 +81,11 @@ void SessionRecorder::restore_flags(std::uint32_t flags) {
 
 // --- Recording ---
 
+bool SessionRecorder::receives_invalidations() const {
+  return connection_.has_subscriptions() &&
+         connection_.get_subscriptions(SubscriptionKind::kChannel).contains("__redis__:invalidate");
+}
+
 std::uint32_t SessionRecorder::read_flags() const {
   std::uint32_t flags = 0;
   if (const CommandQueue* const queue = connection_.find_command_queue())
@@ -90,7 +95,7 @@ std::uint32_t SessionRecorder::read_flags() const {
   if (const ReplyMode mode = connection_.get_output().get_mode(); mode != ReplyMode::kOn)
     flags |= mode == ReplyMode::kOff ? kMutesReplies : kMutesNextReply;
   const ClientTracker* const tracker = connection_.find_tracker();
-  if (tracker != nullptr || is_tracking_pending_) flags |= kIsTracking;
+  if (tracker != nullptr || is_tracking_pending_ || receives_invalidations()) flags |= kIsTracking;
   if (tracker != nullptr && tracker->is_default_inverted()) flags |= kInvertsCaching;
   return flags;
 }
@@ -103,8 +108,9 @@ void SessionRecorder::begin_request(const ClientRequest& request) {
     subscription_request_ = request.bytes;
   must_list_after_request_ = (queue != nullptr && spec.has_flag(kExecutesQueue) &&
                               (queue->flags & kChangesSubscriptions) != 0) ||
-                             spec.name == "monitor" ||
-                             (spec.name == "reset" && connection_.is_monitor());
+                             spec.name == "monitor" || (spec.name == "reset" && replay_bytes_ > 0);
+  // A subscription may have ended without a request.
+  must_list_subscriptions_ |= subscription_bytes_ != connection_.get_subscription_bytes();
   if (spec.name == "reset" || spec.name == "client|tracking") is_tracking_pending_ = false;
 }
 

@@ -35,6 +35,8 @@ class SessionRecorder {
 
   // --- Recording ---
 
+  // Returns whether the connection has subscribed as the target of a REDIRECT.
+  bool receives_invalidations() const;
   // Returns the router::SessionFlag bits of the connection's present state.
   std::uint32_t read_flags() const;
   // These surround the execution of a request that is no data command.
@@ -42,7 +44,8 @@ class SessionRecorder {
   void finish_request(bool has_failed);
   // Returns whether take_update() should be called although no request has executed.
   bool check_state(UnixMilliseconds now, bool has_new_users);
-  void set_resolved_request(std::string_view bytes) {
+  void set_resolved_request(std::string_view bytes, Duration age) {
+    update_.resolved_age = age;
     update_.resolved_request = bytes;
     is_dirty_ = true;
   }

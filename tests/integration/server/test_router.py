@@ -344,6 +344,15 @@ def test_subscriptions_are_renewed(setup):
     assert read_messages(subscriber, publisher, "SPUBLISH", "shard", "3")[-1][0] == "smessage"
 
 
+def test_subscription_that_a_pipelined_reset_has_ended_stays_ended(setup):
+    setup.start_proxied_router()
+    subscriber = setup.connect()
+    subscriber.execute("SUBSCRIBE", "old")
+    subscriber.execute_pipeline([("RESET",), ("SUBSCRIBE", "new")])
+    setup.change_endpoint()
+    assert subscriber.execute("SUBSCRIBE", "last") == ["subscribe", "last", 2]
+
+
 def test_monitor_is_renewed(setup):
     setup.start_proxied_router()
     monitor, client = setup.connect(), setup.connect()
@@ -376,8 +385,7 @@ def test_tracking_client_is_invalidated_and_keeps_tracking(setup, is_redirected)
     client = receiver = setup.connect()
     if is_redirected:
         receiver = setup.connect()
-    else:
-        client.execute("HELLO", 3)
+    receiver.execute("HELLO", 3)
 
     def try_enable_tracking():
         """The receiver gets another ID with each change of the endpoint."""
@@ -386,8 +394,6 @@ def test_tracking_client_is_invalidated_and_keeps_tracking(setup, is_redirected)
         return client.execute_pipeline([command]) == ["OK"]
 
     wait_until(try_enable_tracking, "the client tracks keys")
-    if is_redirected:
-        receiver.execute("SUBSCRIBE", "__redis__:invalidate")
     setup.change_endpoint()
     for key in ("cached:1", "cached:2"):
         writer.execute("SET", key, "new")
@@ -396,6 +402,14 @@ def test_tracking_client_is_invalidated_and_keeps_tracking(setup, is_redirected)
         writer.execute("SET", "cached:3", "new")
         if receiver.read_reply()[-1] == ["cached:3"]:
             break
+
+
+def test_subscriber_of_invalidations_is_closed_because_its_id_changes(setup):
+    setup.start_proxied_router()
+    receiver = setup.connect()
+    receiver.execute("SUBSCRIBE", "__redis__:invalidate")
+    setup.change_endpoint()
+    assert_closed(receiver)
 
 
 def test_stored_reply_of_a_tracking_client_is_invalidated(setup):

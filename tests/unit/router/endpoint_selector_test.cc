@@ -27,6 +27,7 @@ TEST_F(SelectorTest, SilentSiteIsLeftInOneStep) {
   advance_time(40ms);
   EXPECT_EQ(get_path_name(), "b1");
   EXPECT_EQ(get_path().list_frames<Attach>().at(0).generation, 2);
+  EXPECT_EQ(get_path().list_frames<Attach>().at(0).silent_node, "a1");
 }
 
 TEST_F(SelectorTest, IsolatedEndpointIsLeftForAnotherSiteWithoutWaitingForReplies) {

@@ -87,8 +87,9 @@ TEST_F(SessionTest, ResumesWithTheTicketTheSubscriptionsAndTheOpenBlock) {
 
 TEST_F(SessionTest, ResendsTheResolvedFormOfABlockedRequest) {
   add_client_with_input("XREAD BLOCK 0 STREAMS s $\r\nPING\r\n");
-  const std::string update =
-      encode(StateUpdate{.resolved_request = "XREAD BLOCK 0 STREAMS s 5-1\r\n"});
+  const std::string update = encode(
+      StateUpdate{.resolved_request = "XREAD BLOCK 0 STREAMS s 5-1\r\n", .resolved_age = 20ms});
+  advance_time(300ms);
   answer(1, update, {.update_bytes = update.size()});
   advance_time(500ms);
   get_path().send(RequestExempt{1, kFirstStamp});
@@ -96,7 +97,7 @@ TEST_F(SessionTest, ResendsTheResolvedFormOfABlockedRequest) {
   crash_path();
   EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).used_timeout, 100ms);
   EXPECT_EQ(get_path().join_input(1), "XREAD BLOCK 0 STREAMS s 5-1\r\nPING\r\n");
-  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).waiting_duration, 600ms);
+  EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).waiting_duration, 620ms);
 }
 
 TEST_F(SessionTest, EachLaterPathLearnsTheHighestMessageOfEachSource) {
