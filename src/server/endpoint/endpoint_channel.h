@@ -99,7 +99,6 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
 
   void wake();
   void handle_stream_space();
-  void prefetch_reply(RequestTag tag) const;
   // These five are as in EndpointStream::Listener. `tag` may belong to an earlier channel.
   bool handle_reply(ShardStream& stream, const StreamReply& reply);
   void handle_reply_part(const ShardStream& stream, RequestTag tag, std::string_view part,

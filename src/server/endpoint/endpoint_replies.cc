@@ -11,8 +11,7 @@ namespace {
 constexpr std::size_t kMaxDelayedOutputBytes = 32 * kKiB;
 // A larger reply that must wait gets its own allocation.
 constexpr std::size_t kMaxPackedReplyBytes = 4 * kKiB;
-// The replies of a busy connection would otherwise pass through memory that is in no cache.
-constexpr std::size_t kMaxUnusedHeldBytes = 2 * kKiB;
+constexpr std::size_t kMaxUnusedHeldBytes = 64 * kKiB;
 // An entry of a stream counts as older than a request only if its time is by this much.
 constexpr Duration kMaxClockDifference = 250ms;
 
@@ -31,14 +30,6 @@ EndpointChannel::Details& EndpointChannel::get_details(std::size_t index) {
 }
 
 // --- Items from a stream ---
-
-// A request has left the cache by the time of its reply.
-void EndpointChannel::prefetch_reply(RequestTag tag) const {
-  const std::size_t index = (tag - first_sequence_) & kSequenceMask;
-  if (index >= requests_.size()) return;
-  store::prefetch_bytes(&requests_[index].stream, 2 * store::kCacheLineBytes);
-  store::prefetch_bytes(held_replies_.data() + held_replies_.size(), 2 * store::kCacheLineBytes);
-}
 
 bool EndpointChannel::handle_reply(ShardStream& stream, const StreamReply& reply) {
   const std::optional<std::size_t> index = find_sent_request(stream, reply.tag);
@@ -256,8 +247,7 @@ void EndpointChannel::release_held_replies(bool may_run_callbacks) {
     held_reply_bytes_ -= request.reply_bytes;
     answer_first_request({held_replies_.data() + request.reply_offset, request.reply_bytes});
   }
-  if (held_replies_.size() > (2 * held_reply_bytes_) + (sizeof(Request) * requests_.size()) +
-                                 kMaxUnusedHeldBytes) [[unlikely]] {
+  if (held_replies_.size() > (2 * held_reply_bytes_) + kMaxUnusedHeldBytes) [[unlikely]] {
     compact_held_replies();
   } else if (held_reply_bytes_ == 0 && requests_.empty()) {
     held_replies_.clear();
@@ -266,7 +256,6 @@ void EndpointChannel::release_held_replies(bool may_run_callbacks) {
 
 void EndpointChannel::compact_held_replies() {
   const std::string replies = std::exchange(held_replies_, {});
-  held_replies_.reserve(2 * (held_reply_bytes_ + kMaxUnusedHeldBytes));
   held_reply_bytes_ = 0;
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     Request& request = requests_[index];

@@ -50,8 +50,6 @@ class EndpointStream final : private Link::Receiver {
     // Returns false if the client's buffers are full. The primary then soon executes nothing for
     // it, until resume_client().
     virtual bool handle_reply(const StreamReply& reply) = 0;
-    // Starts loading the memory that handle_reply() will use.
-    virtual void prefetch_reply(RequestTag /*tag*/) const {}
     // `following_bytes` of the reply have yet to arrive.
     virtual void handle_reply_part(RequestTag tag, std::string_view part,
                                    std::uint64_t following_bytes) = 0;
@@ -133,7 +131,6 @@ class EndpointStream final : private Link::Receiver {
  private:
   // Link::Receiver
   bool handle_item(const Item& item) override;
-  void prefetch_reply(RequestTag tag) const override { listener_.prefetch_reply(tag); }
   void handle_link_space() override { listener_.handle_stream_space(); }
   void handle_link_close() override;
 

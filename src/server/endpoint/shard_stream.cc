@@ -3,7 +3,6 @@
 #include "base/checksum.h"
 #include "server/endpoint/endpoint_channel.h"
 #include "server/endpoint/endpoint_streams.h"
-#include "store/types/memory.h"
 
 namespace keelkv::server {
 namespace {
@@ -76,11 +75,6 @@ class ShardStream::Relay final : public EndpointStream::Listener {
   }
 
   void handle_stream_space() override { owner_.wake_waiters(); }
-
-  void prefetch_reply(RequestTag tag) const override {
-    store::prefetch_line(owner_.contexts_.data());
-    if (const EndpointChannel* channel = streams_.find_channel(tag)) channel->prefetch_reply(tag);
-  }
 
   bool handle_reply(const StreamReply& reply) override {
     EndpointChannel* const channel = streams_.find_channel(reply.tag);

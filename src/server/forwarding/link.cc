@@ -3,16 +3,6 @@
 #include "base/codec.h"
 
 namespace keelkv::server {
-namespace {
-
-constexpr std::size_t kMaxPrefetchedItemCount = 16;
-
-Status make_invalid_item_error(StreamNumber number, const Item& item) {
-  return make_error(ErrorCode::kCorruption, "stream {} has an invalid item of type {}", number,
-                    std::to_underlying(item.type));
-}
-
-}  // namespace
 
 StreamNumber Link::open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver) {
   const std::string payload = encode(std::pair(request.node_name, request.site));
@@ -79,37 +69,27 @@ void Link::set_queued_bytes(std::size_t byte_count) {
   std::for_each(receivers_.begin(), first, wake_stream);
 }
 
-inline Link::Receiver* Link::find_receiver(StreamNumber number) {
-  CacheEntry& cache_entry = get_cache_entry(number);
-  if (cache_entry.first != number) [[unlikely]] {
-    const auto entry = receivers_.find(number);
-    cache_entry = entry == receivers_.end() ? CacheEntry() : *entry;
-  }
-  return cache_entry.second;
-}
-
-// Several items are decoded before any is handled, so that their cache misses overlap.
 Status Link::handle_frame(std::string_view frame) {
-  std::array<std::pair<StreamNumber, Item>, kMaxPrefetchedItemCount> items;
   for (ByteReader reader(frame); !reader.is_at_end();) {
-    std::size_t item_count = 0;
-    for (; item_count < items.size() && !reader.is_at_end(); ++item_count) {
-      auto& [number, item] = items[item_count];
-      number = reader.read_varint();
-      item.type = static_cast<ItemType>(reader.read_varint());
-      item.session_index = static_cast<SessionIndex>(reader.read_varint());
-      item.sequence = reader.read_varint();
-      item.value = reader.read_varint();
-      item.payload = reader.read_string();
-      if (reader.has_failed()) return make_invalid_item_error(number, item);
-      if (item.type != ItemType::kEndpointReply) continue;
-      if (const Receiver* receiver = find_receiver(number)) receiver->prefetch_reply(item.sequence);
+    const StreamNumber number = reader.read_varint();
+    Item item;
+    item.type = static_cast<ItemType>(reader.read_varint());
+    item.session_index = static_cast<SessionIndex>(reader.read_varint());
+    item.sequence = reader.read_varint();
+    item.value = reader.read_varint();
+    item.payload = reader.read_string();
+    CacheEntry& cache_entry = get_cache_entry(number);
+    if (cache_entry.first != number) [[unlikely]] {
+      const auto entry = receivers_.find(number);
+      cache_entry = entry == receivers_.end() ? CacheEntry() : *entry;
     }
-    for (const auto& [number, item] : std::span(items).first(item_count)) {
-      // A stream that this end has closed may still have items in flight.
-      Receiver* const receiver = find_receiver(number);
-      if (!(receiver != nullptr ? receiver->handle_item(item) : accept_stream(number, item)))
-        return make_invalid_item_error(number, item);
+    // A stream that this end has closed may still have items in flight.
+    const bool is_valid = !reader.has_failed() &&
+                          (cache_entry.second != nullptr ? cache_entry.second->handle_item(item)
+                                                         : accept_stream(number, item));
+    if (!is_valid) {
+      return make_error(ErrorCode::kCorruption, "stream {} has an invalid item of type {}", number,
+                        std::to_underlying(item.type));
     }
   }
   return {};

@@ -23,8 +23,6 @@ class Link {
 
     // Returns false if the item violates the protocol.
     virtual bool handle_item(const Item& item) = 0;
-    // Starts loading the memory that handle_item() will use for ItemType::kEndpointReply.
-    virtual void prefetch_reply(SequenceNumber /*tag*/) const {}
     // Follows a has_space() that returned false.
     virtual void handle_link_space() = 0;
     // The receiver has been detached, and must not use the link again.
@@ -125,7 +123,6 @@ class Link {
   CacheEntry& get_cache_entry(StreamNumber number) {
     return receiver_cache_[number % receiver_cache_.size()];
   }
-  Receiver* find_receiver(StreamNumber number);
   // Returns whether the stream had a receiver.
   bool detach_receiver(StreamNumber number);
   bool accept_stream(StreamNumber number, const Item& item);
