@@ -43,6 +43,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [endpoint-ports.md](endpoint-ports.md): Existing configuration files get endpoints below `client_port`, and one listener balances the workers.
 - [endpoint-streams.md](endpoint-streams.md): Each request is one item of a link, and all clients behind a gateway share a session on the primary.
 - [endpoint-channel.md](endpoint-channel.md): A move drains the shards' streams, a new relay opens before the old one is left, and a standalone connection pipelines within a shard.
+- [endpoint-speed.md](endpoint-speed.md): The slowest worker decides an endpoint's latency, so its workers lend sockets sooner; no other attempt gained anything.
 - [endpoint-feeds.md](endpoint-feeds.md): Every copy has a feed to each interested worker, so events and invalidations survive a failover.
 - [cluster-commands.md](cluster-commands.md): Each shard reports the slots that it has covered, `EVALSHA` fetches a missing script, and `INFO` shares its rounds.
 - [shared-endpoints.md](shared-endpoints.md): One port for all primaries of a worker was built and removed, because one shard delayed the others.

@@ -149,6 +149,8 @@ void EventLoop::run_iteration(MonotonicTime deadline) {
   run_timers();
   run_hooks();
   finish_phase(statistics_.execute_duration);
+  // What arrives during the sends has not been left over, although it waits for the next iteration.
+  const bool has_input_left = has_unreported_events || !next_iteration_hooks_.empty();
   send_output(std::max(kSendDurationFactor * (now - start_time), kMinSendDuration));
   finish_phase(statistics_.send_duration);
 
@@ -160,7 +162,7 @@ void EventLoop::run_iteration(MonotonicTime deadline) {
   }
   if (is_idle) return;
   iteration_durations_.record((now - start_time).count());
-  record_delay(start_time, now, is_overloaded);
+  record_delay(start_time, now, has_input_left);
 }
 
 void EventLoop::record_delay(MonotonicTime start_time, MonotonicTime end_time,

@@ -132,12 +132,18 @@ void Worker::balance_connections(MonotonicTime now) {
            .utilization_percent =
                static_cast<std::uint8_t>(100 * std::min(1.0, busy_seconds / period_seconds)),
            .has_own_clients = has_own_clients};
+  const std::uint64_t request_count = get_endpoint_streams().get_statistics().request_count;
+  const std::uint64_t new_request_count =
+      request_count - std::exchange(endpoint_request_count_, request_count);
   if (!has_own_clients) return;
   std::vector<LoopLoad> loads;
   loads.reserve(node_.workers.size());
   for (const Worker* worker : node_.workers) loads.push_back(worker->load_);
-  const BalancingStep step =
-      plan_balancing_step({index_, loads, active_local_count, exchange_.get_lent_count()});
+  // An endpoint with fewer requests than the worker has active connections is not its main load.
+  const bool has_endpoint_clients =
+      new_request_count >= active_local_count + exchange_.get_lent_count();
+  const BalancingStep step = plan_balancing_step(
+      {index_, loads, active_local_count, exchange_.get_lent_count(), has_endpoint_clients});
   exchange_.lend_active_connections(step.lend_to_index, step.lend_count);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     if (const std::size_t count = step.reclaim_counts[index]; count > 0) {

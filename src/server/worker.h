@@ -110,6 +110,7 @@ class Worker {
   MonotonicTime next_report_time_;
   MonotonicTime last_tick_time_ = MonotonicClock::now();
   io::LoopStatistics last_statistics_;
+  std::uint64_t endpoint_request_count_ = 0;  // This is from the last tick.
   std::atomic<LoopLoad> load_;  // This describes the last tick interval. Other workers read it.
   SaturationMonitor saturation_monitor_{last_tick_time_};
   Histogram commit_latency_;

@@ -13,6 +13,8 @@ constexpr double kQuietDelaySeconds = 50e-6;
 // have the longer delay.
 constexpr double kMaxDelayRatioOfOwner = 0.3;
 constexpr double kMaxDelayRatioOfSpareWorker = 2;
+// An endpoint's replies wait for all workers, so the slowest decides (journal/endpoint-speed.md).
+constexpr double kMaxDelayRatioOfEndpoint = 0.7;
 // With fewer connections, the two extra hops cost more than parallel system calls gain.
 constexpr std::size_t kMinConnectionCount = 16;
 // One step moves at most this fraction of the connections.
@@ -31,13 +33,14 @@ BalancingStep plan_balancing_step(const WorkerLoad& load) {
   };
   const bool may_lend =
       own.delay_seconds >= kBusyDelaySeconds && connection_count >= kMinConnectionCount;
+  const double max_owner_ratio =
+      load.has_endpoint_clients ? kMaxDelayRatioOfEndpoint : kMaxDelayRatioOfOwner;
   BalancingStep step{.reclaim_counts = std::vector<std::size_t>(load.loops.size())};
   for (std::size_t index = 0; index < load.loops.size(); ++index) {
     if (index == load.worker_index) continue;
     const LoopLoad& other = load.loops[index];
     const double max_delay_seconds =
-        own.delay_seconds *
-        (other.has_own_clients ? kMaxDelayRatioOfOwner : kMaxDelayRatioOfSpareWorker);
+        own.delay_seconds * (other.has_own_clients ? max_owner_ratio : kMaxDelayRatioOfSpareWorker);
     const double utilization_difference =
         (own.utilization_percent - other.utilization_percent) / 100.0;
     if (own.delay_seconds < kQuietDelaySeconds) {

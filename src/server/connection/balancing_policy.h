@@ -23,6 +23,7 @@ struct WorkerLoad {
   // These are connections with recent output that are not lent.
   std::size_t active_local_count = 0;
   std::size_t lent_count = 0;
+  bool has_endpoint_clients = false;
 };
 
 struct BalancingStep {

@@ -155,6 +155,11 @@ TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsDelayIsMuchShorter) {
   EXPECT_GT(plan_step({kSaturated, {5e-4F, 85, false}}, 1000, 0).lend_count, 0);
 }
 
+TEST(BalancingPolicyTest, EndpointLendsAtASmallerDifferenceOfDelays) {
+  const std::vector<LoopLoad> loops{kSaturated, {5e-4F, 85, true}};
+  EXPECT_GT(plan_balancing_step({0, loops, 1000, 0, /*has_endpoint_clients=*/true}).lend_count, 0);
+}
+
 TEST(BalancingPolicyTest, DelayDecidesInsteadOfUtilization) {
   EXPECT_EQ(plan_step({{6e-5F, 99, true}, {}}, 1000, 0).lend_count, 0);
   EXPECT_GT(plan_step({{1e-3F, 70, true}, {}}, 1000, 0).lend_count, 0);
