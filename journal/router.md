@@ -48,3 +48,25 @@ looks the same, and is far more likely. Stock clients would carry such a request
 | The receiver of a `REDIRECT` kept a stale cache after an outage, and an invalid ID after any change. | Only trackers were closed, and applications watch only the receiver. | A subscriber of `__redis__:invalidate` is closed at each change. The router does not know a RESP3 receiver without that subscription, so that case is open. | `test_subscriber_of_invalidations_is_closed_because_its_id_changes` |
 | A committed block got `EXECABORT`. | The new endpoint refused its only write or its `MULTI`, so the block did not count as writing. | Every rejected resent block gets `UNCERTAIN`, and a refused resent `MULTI` ends the session. | `test_executed_block_is_not_reported_as_refused` |
 | An acknowledged `HELLO` or `SUBSCRIBE` was lost. | A chunk had no update while a later request was delegated, out of a wrong fear that it had changed the state already. | Each chunk has its update. | `test_state_is_kept_while_a_command_for_all_shards_waits` |
+
+## Cost and waits
+
+`bench/router_faults.py --rate 20000` ran on a 32-core machine that other work had overloaded, with a load average of about 100. The waits are therefore upper bounds, and none is at the peak.
+
+| Load | CPU time of the router for each request |
+|---|---|
+| 16 connections with pipelines of 128 | 0.53 to 0.61 µs. A prototype took 1.4 µs. |
+| 1,000 connections without pipelines | 14 to 15 µs |
+| One connection | 59 to 75 µs, with the heartbeats, at about 400 requests/s |
+
+| Fault | Longest wait: median and maximum of 3 runs |
+|---|---|
+| None | 131 and 147 ms |
+| The endpoint's node crashes | 57 and 165 ms |
+| It pauses | 176 and 185 ms |
+| It stops; it is drained | 63 and 140 ms; 89 and 134 ms |
+| Another data node crashes; a log node does | 49 and 64 ms; 73 and 97 ms |
+| The endpoint's site pauses; it is cut off | 196 and 274 ms; 197 and 246 ms |
+| Another site is cut off | 178 and 205 ms |
+
+No request failed. A pause first took 261 and 275 ms: the paused node was also the new endpoint's relay, so two silence timeouts passed in turn. `Attach` now names the silent node.

@@ -4,7 +4,7 @@ import itertools
 import shutil
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
@@ -15,7 +15,6 @@ from harness import LocalCluster, ValkeyCluster
 from harness.migration import Migration, StandaloneServer
 from harness.paths import find_memory_directory
 from harness.peers import REFERENCE_SERVER
-from harness.router import count_endpoint_changes
 from history.checked_load import CheckedLoad
 
 # These files of a cluster remain after its test.
@@ -148,12 +147,13 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
 @pytest.fixture(scope="module")
 def routed_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """Works like shared_cluster. Each site has a router to the standalone endpoints, and requests
-    wait out the stalls of a busy machine.
+    and routers wait out the stalls of a busy machine.
     """
     with run_shared_cluster(
         tmp_path_factory.mktemp("routed"),
         settings={"server.write_timeout": "20s"},
         up_arguments=["--routers", "standalone"],
+        environment={"KEELKV_ROUTER_SILENCE_TIMEOUT": "1h"},
     ) as running_cluster:
         yield running_cluster
 
@@ -197,28 +197,6 @@ def start_migration(tmp_path: Path) -> Iterator[Callable[..., Migration]]:
             return migration
 
         yield start
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_call(item: Any) -> Iterator[None]:
-    """Notes whether a router of `routed_cluster` has left its endpoint during a test."""
-    uses_routers = "routed_cluster" in item.funcargs and "router" in item.name.partition("[")[2]
-    routers = item.funcargs["routed_cluster"].get_status()["routers"] if uses_routers else []
-    initial_count = sum(map(count_endpoint_changes, routers))
-    yield
-    item.has_endpoint_change = sum(map(count_endpoint_changes, routers)) > initial_count
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item: Any) -> Generator[None, Any, None]:
-    """A stall of 100 ms changes a router's endpoint, which loses messages and client IDs by design.
-
-    The tests of `routed_cluster` do not concern that, so such a failure says nothing.
-    """
-    report = (yield).get_result()
-    if report.when == "call" and report.failed and getattr(item, "has_endpoint_change", False):
-        report.outcome = "skipped"
-        report.longrepr = (str(item.path), 0, "a stall made a router change its endpoint")
 
 
 def pytest_terminal_summary(terminalreporter: Any) -> None:

@@ -14,6 +14,7 @@ struct RouterArguments {
   std::vector<std::string> addresses;
   std::string metrics_address;
   std::string max_memory = "2GiB";
+  std::string silence_timeout = "100ms";
   std::string relay_address;
   std::vector<std::string> endpoint_sites;
   CredentialOptions tls;
@@ -31,6 +32,12 @@ Result<router::ProcessOptions> load_options(const RouterArguments& arguments) {
   if (options.router.max_memory_bytes < kMinMemoryBytes) {
     return make_error(ErrorCode::kInvalidArgument, "--max-memory {} is below {}",
                       arguments.max_memory, config::format_byte_count(kMinMemoryBytes));
+  }
+  KEELKV_ASSIGN_OR_RETURN(options.router.silence_timeout,
+                          config::parse_duration(arguments.silence_timeout));
+  if (options.router.silence_timeout < 50ms || options.router.silence_timeout > 24h) {
+    return make_error(ErrorCode::kInvalidArgument, "--silence-timeout {} is not from 50ms to 24h",
+                      arguments.silence_timeout);
   }
   if (!arguments.metrics_address.empty()) {
     KEELKV_ASSIGN_OR_RETURN(options.metrics_address, io::parse_endpoint(arguments.metrics_address));
@@ -88,6 +95,12 @@ void add_router_command(CLI::App& application) {
       .add_option("--max-memory", arguments->max_memory,
                   "Above this much buffered data, the client with the most is disconnected")
       ->type_name("SIZE")
+      ->capture_default_str();
+  command
+      .add_option("--silence-timeout", arguments->silence_timeout,
+                  "Leave an endpoint that has not answered for this long")
+      ->type_name("DURATION")
+      ->envname("KEELKV_ROUTER_SILENCE_TIMEOUT")
       ->capture_default_str();
   command.add_option("program", arguments->options.program,
                      "After --: run this program, and kill it if the router dies");

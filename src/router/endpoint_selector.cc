@@ -21,7 +21,7 @@ constexpr Duration kStandbyHeartbeatInterval = 250ms;
 // After this much silence of the path, the standby links must show that they still work.
 constexpr Duration kSuspicionDelay = 30ms;
 // A silent link is replaced after this, because TCP's retransmissions become ever rarer.
-constexpr Duration kLinkTimeout = 3s;
+constexpr Duration kMinLinkTimeout = 3s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 constexpr Duration kSlowDelay = 25ms;
@@ -51,8 +51,11 @@ std::string_view get_cause_name(EndpointSelector::Cause cause) {
 }
 
 EndpointSelector::EndpointSelector(Host& host, const std::vector<io::Endpoint>& addresses,
-                                   std::uint64_t seed)
-    : host_(host), seed_(seed) {
+                                   std::uint64_t seed, Duration silence_timeout)
+    : host_(host),
+      seed_(seed),
+      silence_timeout_(silence_timeout),
+      link_timeout_(std::max(kMinLinkTimeout, 2 * silence_timeout)) {
   for (const io::Endpoint& address : addresses) {
     candidates_.push_back(std::make_unique<Candidate>(
         Candidate{.address = address, .option_index = candidates_.size()}));
@@ -60,7 +63,7 @@ EndpointSelector::EndpointSelector(Host& host, const std::vector<io::Endpoint>& 
 }
 
 bool EndpointSelector::is_responsive(const Candidate& candidate, MonotonicTime now) const {
-  return is_established(candidate) && candidate.link->measure_silence(now) < kSilenceTimeout;
+  return is_established(candidate) && candidate.link->measure_silence(now) < silence_timeout_;
 }
 
 bool EndpointSelector::is_healthy(const Candidate& candidate, MonotonicTime now) const {
@@ -115,7 +118,7 @@ void EndpointSelector::check_link(Candidate& candidate, MonotonicTime now) {
   }
   if (&candidate == path_) return;
   if (link.get_error()) return close_link(candidate, link.get_error()->message, now);
-  if (link.measure_silence(now) >= kLinkTimeout) close_link(candidate, "it does not answer", now);
+  if (link.measure_silence(now) >= link_timeout_) close_link(candidate, "it does not answer", now);
 }
 
 void EndpointSelector::close_link(Candidate& candidate, std::string_view cause, MonotonicTime now) {
@@ -151,7 +154,7 @@ void EndpointSelector::select_standby_links(MonotonicTime now) {
     }
     const bool is_opening = candidate.link && !candidate.link->is_established() &&
                             candidate.last_error.empty() && candidate.return_delay == 0s &&
-                            now - candidate.link->get_start_time() < kSilenceTimeout;
+                            now - candidate.link->get_start_time() < silence_timeout_;
     if (!is_opening && !is_healthy(candidate, now)) continue;
     if (healthy_count++ == 0) first_site = candidate.site;
     has_two_sites |= candidate.site != first_site;
@@ -233,19 +236,19 @@ bool EndpointSelector::may_replace_path(const Candidate& candidate, MonotonicTim
 
 std::optional<EndpointSelector::Change> EndpointSelector::plan_change(MonotonicTime now) {
   const bool has_failed = path_ != nullptr && (!is_established(*path_) ||
-                                               path_->link->measure_silence(now) >= kLinkTimeout);
+                                               path_->link->measure_silence(now) >= link_timeout_);
   const bool is_silent = path_ != nullptr && !has_failed && !is_responsive(*path_, now);
   Candidate* best = nullptr;
   for (const auto& candidate : candidates_) {
     // The first path is the nearest, unless that is late.
     if (path_start_time_ == MonotonicTime() && best == nullptr && candidate->link &&
         !candidate->link->is_established() && candidate->last_error.empty() &&
-        now - candidate->link->get_start_time() < kSilenceTimeout) {
+        now - candidate->link->get_start_time() < silence_timeout_) {
       return std::nullopt;
     }
     if (!is_responsive(*candidate, now)) continue;
     // A standby link of a silent site has had no heartbeat that could show it.
-    if (is_silent && now - candidate->link->get_input_time() > kSilenceTimeout - kSuspicionDelay)
+    if (is_silent && now - candidate->link->get_input_time() > silence_timeout_ - kSuspicionDelay)
       continue;
     if (path_ != nullptr && candidate.get() != path_ && is_responsive(*path_, now) &&
         !may_replace_path(*candidate, now)) {
@@ -254,9 +257,16 @@ std::optional<EndpointSelector::Change> EndpointSelector::plan_change(MonotonicT
     if (best == nullptr || get_health(*candidate) < get_health(*best)) best = candidate.get();
   }
   if (has_failed) return Change{best, kFailure};
+  if (path_ != nullptr && is_healthy(*path_, now)) path_health_time_ = now;
   if (best == nullptr || best == path_) return std::nullopt;
   if (path_ == nullptr) return Change{best, kStart};
   if (is_silent) return Change{best, kSilence};
+  // A longer silence timeout also tolerates the other signs of a stall for that much longer.
+  if (const Health health = get_health(*path_);
+      health != Health::kServing && path_->link->get_status().health != Health::kUnavailable &&
+      now - path_health_time_ < silence_timeout_ - kDefaultSilenceTimeout) {
+    return std::nullopt;
+  }
   if (is_path_isolated()) return Change{best, kIsolation};
   return Change{best, get_health(*best) < get_health(*path_) ? kHealth : kReturn};
 }
@@ -274,7 +284,7 @@ void EndpointSelector::apply_change(const Change& change, MonotonicTime now) {
     close_link(*path_, error ? error->message : "", now);
   }
   path_ = change.candidate;
-  path_start_time_ = now;
+  path_start_time_ = path_health_time_ = now;
   has_news_ = true;
   if (path_ == nullptr) return log_warning("left the endpoint ({})", get_cause_name(change.cause));
   log_info("using endpoint {} of node {:?} in site {:?} ({})", io::format_endpoint(path_->address),

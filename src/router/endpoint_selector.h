@@ -13,8 +13,7 @@ namespace keelkv::router {
 // router's path.
 class EndpointSelector {
  public:
-  // The path counts as silent after this long without an answer.
-  static constexpr Duration kSilenceTimeout = 100ms;
+  static constexpr Duration kDefaultSilenceTimeout = 100ms;
   // An endpoint that the router has left must be healthy for this long before the router returns.
   // The delay doubles, up to the second value, while each return is short.
   static constexpr Duration kMinReturnDelay = 2s;
@@ -61,8 +60,10 @@ class EndpointSelector {
     bool has_late_request = false;
   };
 
-  // `seed` orders the endpoints that are equally near, so that routers spread over them.
-  EndpointSelector(Host& host, const std::vector<io::Endpoint>& addresses, std::uint64_t seed);
+  // `seed` orders the endpoints that are equally near, so that routers spread over them. The
+  // path counts as silent after `silence_timeout` without an answer.
+  EndpointSelector(Host& host, const std::vector<io::Endpoint>& addresses, std::uint64_t seed,
+                   Duration silence_timeout);
 
   // Returns whether update_links() should run before the next tick.
   bool has_news() const { return has_news_; }
@@ -93,11 +94,14 @@ class EndpointSelector {
 
   Host& host_;
   const std::uint64_t seed_;
+  const Duration silence_timeout_;
+  const Duration link_timeout_;
   bool has_news_ = true;
   bool has_new_directory_ = false;
   std::vector<std::unique_ptr<Candidate>> candidates_;  // The nearest is first.
   Candidate* path_ = nullptr;
   MonotonicTime path_start_time_;
+  MonotonicTime path_health_time_;  // The path was last healthy then.
   Directory directory_;
 };
 

@@ -26,7 +26,8 @@ constexpr Duration kTimeoutBatchDuration = 50ms;
 Router::Router(Host& host, RouterOptions options)
     : host_(host),
       options_(std::move(options)),
-      selector_(host, options_.addresses, compute_checksum(options_.secret)),
+      selector_(host, options_.addresses, compute_checksum(options_.secret),
+                options_.silence_timeout),
       path_change_time_(host.read_clock()) {}
 
 Router::~Router() { sessions_.clear(); }

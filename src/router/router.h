@@ -18,6 +18,7 @@ struct RouterOptions {
   std::vector<io::Endpoint> addresses;  // These are endpoints of one kind, the nearest first.
   std::string secret;                   // It is random, and no other router has had it.
   std::uint64_t max_memory_bytes = 2 * kGiB;
+  Duration silence_timeout = EndpointSelector::kDefaultSilenceTimeout;
 };
 
 struct RouterStatistics {

@@ -4,7 +4,6 @@ import socket
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 from harness.metrics import fetch_page
 from harness.paths import KEELKV
@@ -17,14 +16,6 @@ def find_active_node(metrics_address: str) -> str | None:
         if line.startswith("keelkv_router_endpoint_active{") and line.endswith(" 1"):
             return line.partition('node="')[2].partition('"')[0]
     return None
-
-
-def count_endpoint_changes(router: dict[str, Any]) -> float:
-    """`router` is from LocalCluster.get_router(). Late requests and failures do not count."""
-    lines = fetch_page(router["metrics_address"]).splitlines()
-    causes = ("silence", "isolation", "health", "return")
-    names = {f'keelkv_router_endpoint_changes_total{{cause="{cause}"}}' for cause in causes}
-    return sum(float(line.split()[1]) for line in lines if line.partition(" ")[0] in names)
 
 
 def wait_for_active_node(metrics_address: str, node_name: str) -> None:

@@ -467,7 +467,7 @@ def test_stalled_and_malformed_clients_affect_no_other(setup):
     client, stalled, malformed, greedy = (setup.connect() for _ in range(4))
     value = "v" * 500_000
     client.execute("SET", "stall", value)
-    send_pipeline(stalled, [("GET", "stall")] * 20)
+    send_pipeline(stalled, [("GET", "stall")] * 30)
     malformed.socket.sendall(b"PING\r\n*1\r\n#\r\n")
     with suppress(ConnectionError):
         greedy.send_command("SET", "greedy", "v" * (32 << 20))
@@ -475,8 +475,10 @@ def test_stalled_and_malformed_clients_affect_no_other(setup):
     assert malformed.read_reply() == "PONG"
     assert malformed.read_reply().message.startswith("ERR Protocol error")
     assert client.execute("EXISTS", "greedy") == 0
-    assert read_metrics(metrics_address)["keelkv_router_buffered_bytes"] < 16 << 20
-    assert all(stalled.read_reply() == value for _ in range(20))
+    # The sessions take turns, so the stalled one's 15 MB could have passed during these.
+    assert all(client.execute("GET", "stall") == value for _ in range(40))
+    assert read_metrics(metrics_address)["keelkv_router_buffered_bytes"] < 8 << 20
+    assert all(stalled.read_reply() == value for _ in range(30))
 
 
 def test_endpoint_disconnects_a_router_that_violates_the_protocol(setup):

@@ -50,6 +50,21 @@ TEST_F(SelectorTest, SilentEndpointIsKeptWhileNoOtherAnswers) {
   EXPECT_EQ(get_path_name(), "a1");
 }
 
+TEST_F(SelectorTest, LongSilenceTimeoutToleratesEachSignOfAStallButNoStop) {
+  start_router({"a1"}, kGiB, /*silence_timeout=*/60s);
+  get_path().is_silent = true;
+  advance_time(10s);
+  get_path().is_silent = false;
+  for (const Health health : {Health::kIsolated, Health::kDegraded}) {
+    get_path().health = health;
+    advance_time(10s);
+  }
+  EXPECT_EQ(get_path().list_frames<Attach>().at(0).generation, 1);
+  get_path().health = Health::kUnavailable;
+  advance_time(200ms);
+  EXPECT_NE(get_path_name(), "a1");
+}
+
 TEST_F(SelectorTest, PlannedChangeWaitsForRepliesAndResendsNothing) {
   start_router();
   Peer& client = add_client();

@@ -83,8 +83,10 @@ class RouterTest : public testing::Test, private Host {
 
   // An endpoint's host is its name, whose first letter is its site.
   void start_router(const std::vector<std::string>& configured_names = {"a1"},
-                    std::uint64_t max_memory_bytes = kGiB) {
-    RouterOptions options{.secret = "secret", .max_memory_bytes = max_memory_bytes};
+                    std::uint64_t max_memory_bytes = kGiB, Duration silence_timeout = 100ms) {
+    RouterOptions options{.secret = "secret",
+                          .max_memory_bytes = max_memory_bytes,
+                          .silence_timeout = silence_timeout};
     for (const std::string& name : configured_names) options.addresses.push_back({name, 1});
     router_ = std::make_unique<Router>(static_cast<Host&>(*this), options);
     router_->set_advertised_address({"127.0.0.1", 6379});
