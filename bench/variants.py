@@ -157,7 +157,7 @@ def replace_relay(cluster: LocalCluster, executable: str) -> Iterator[int]:
 
 
 def start_server(
-    variant: Variant, has_routers: bool, cleanup: ExitStack
+    variant: Variant, cleanup: ExitStack, has_routers: bool = False
 ) -> tuple[Server, list[list[int]]]:
     """Returns the server, and the pids of its data nodes, log nodes, relay and any routers."""
     values = variant.values
@@ -258,7 +258,7 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
     if unknown_names := set(disturbance_names) - set(DISTURBANCES):
         raise RuntimeError(f"disturbances {unknown_names} are not in {list(DISTURBANCES)}")
     with ExitStack() as cleanup:
-        server, pid_groups = start_server(variant, client_kind == "router", cleanup)
+        server, pid_groups = start_server(variant, cleanup, client_kind == "router")
         if client_kind == "standalone":  # It would load only one write per commit and connection.
             del options["duration"], options["no_audit"]
             options = load_data(server, **options) | {"duration": seconds, "no_audit": True}

@@ -234,11 +234,20 @@ void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
   // Under a sanitizer, the search for these bugs takes minutes. It therefore begins at the seed
   // that last exposed each, and wraps around, so an outdated entry only costs time.
   const std::map<std::string, std::uint64_t> start_indexes{
-      {"bug_delete_conflicting_log", 220},      {"bug_fork_write_during_move", 117},
-      {"bug_offer_unsynced_record", 800},       {"bug_read_version_before_group", 105},
-      {"bug_repeat_read_too_early", 282},       {"bug_take_slots_before_listed", 58},
-      {"bug_trust_confirmer_clock", 1079},      {"bug_trust_primary_clock", 336},
-      {"bug_trust_restarted_tie_breaker", 227}, {"bug_use_lease_reads_with_faulty_clock", 99}};
+      {"bug_delete_conflicting_log", 220},
+      {"bug_keep_expired_data_in_fork", 14},
+      {"bug_forget_bypass", 227},
+      {"bug_overtake_shared_reply", 17},
+      {"bug_move_without_horizon", 15},
+      {"bug_fork_write_during_move", 404},
+      {"bug_offer_unsynced_record", 800},
+      {"bug_read_version_before_group", 105},
+      {"bug_repeat_read_too_early", 282},
+      {"bug_take_slots_before_listed", 58},
+      {"bug_trust_confirmer_clock", 1079},
+      {"bug_trust_primary_clock", 336},
+      {"bug_trust_restarted_tie_breaker", 227},
+      {"bug_use_lease_reads_with_faulty_clock", 99}};
   const std::uint64_t start_index = start_indexes.contains(bug) ? start_indexes.at(bug) : 0;
   for (std::uint64_t index = 0; index < range.count; ++index) {
     const std::uint64_t seed = range.first + ((start_index + index) % range.count);
