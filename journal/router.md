@@ -38,7 +38,7 @@ looks the same, and is far more likely. Stock clients would carry such a request
 | After a crash, `INCRBY key 1` failed, and `SET key 5` stored `4.859`. | The endpoint subtracted the elapsed time from a resent request's timeout, with a function whose earlier caller had only passed blocking commands. The first tests resent only `INCR` and `GET`; redis-py found it. | The function checks the command. | `test_resend_shortens_the_timeout_only_of_a_blocking_command` |
 | A router left a silent site, and at once returned to its standby there. | That link's heartbeat had not timed out yet. | A planned change needs a link without a late heartbeat. | `SilentSiteIsLeftInOneStep` |
 | A router stayed on an endpoint whose site was cut off, and its clients got errors. | The endpoint still answered heartbeats. Its links time out after 1.2 s, and its lease on the users after 10 s. | While a request is late, the node asks the system log's members every 20 ms, and reports itself as isolated after 80 ms without a quorum. Otherwise that costs two queries a second for each node that has routers. Confirming the users instead would also fail during an election in a healthy site. | `test_router_leaves_an_endpoint_that_is_cut_off_and_returns` |
-| After a loss of the log's quorum, replies took up to 2.8 s. | The primary reported each waiting request as running, which restarts both timeouts. | It reports nothing while its commits stall. | None, because tests assert no durations. Kill two log nodes under a load of `INCR`. |
+| After a loss of the log's quorum, replies took up to 2.8 s. | The primary reported each waiting request as running, which restarts both timeouts. | It reports nothing while its commits stall. The router first asks after half of its timeout; after a third, the last report could still count, and `EVALSHA` took 2.08 s. | None, because tests assert no durations. Kill two log nodes under a load of `INCR`. |
 | A subscriber got messages twice at a drain, or at the return to the nearest endpoint. | A message had passed the old endpoint, and reached the new one after the subscription. | Messages have a source and a sequence number, which costs up to 20 bytes for each broadcast. A barrier to all nodes would wait for the failed one, and times would depend on clocks. | `test_message_that_reaches_the_next_endpoint_late_is_not_repeated` |
 | A publisher's messages arrived out of order. | Messages are ordered only for each sending node. | Receivers drop a client's message of an earlier generation once they have had a later one. Waiting instead would not help behind a paused node. | `LateMessageOfAnEarlierPathIsDropped` |
 | A tracking client cached a stale value. | The invalidation of all keys preceded the stored reply of a resent read. | Another follows the replies of resends. | `test_stored_reply_of_a_tracking_client_is_invalidated` |

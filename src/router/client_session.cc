@@ -325,7 +325,9 @@ Status ClientSession::handle_frame(const SessionClosed& frame, MonotonicTime /*n
 bool ClientSession::check_timeout(MonotonicTime now, Duration timeout) {
   // The endpoint executes nothing for a client that does not read.
   if (is_client_stalled()) timeout_start_ = now;
-  if (now - timeout_start_ >= timeout / 3 && now - probe_time_ >= kProbeInterval) {
+  // A primary needs a while to notice that its log stalls, and reports progress until then.
+  const Duration probe_delay = timeout / (timeout_start_ == waiting_since_ ? 2 : 3);
+  if (now - timeout_start_ >= probe_delay && now - probe_time_ >= kProbeInterval) {
     probe_time_ = now;
     path_.must_probe = true;
     router_.schedule_sending(*this);

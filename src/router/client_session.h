@@ -50,7 +50,7 @@ class ClientSession final : private io::StreamHandler {
 
   // --- Timeouts and closing ---
 
-  // Returns whether the oldest request has waited for `timeout`. From a third of that on, it asks
+  // Returns whether the oldest request has waited for `timeout`. From half of that on, it asks
   // the endpoint whether the request is exempt.
   bool check_timeout(MonotonicTime now, Duration timeout);
   // Answers every request with an error that names `cause`. Precondition: no path has the session.

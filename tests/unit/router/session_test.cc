@@ -147,6 +147,8 @@ TEST_F(SessionTest, TimeoutEndsThePathBeforeItsStampIsAcknowledged) {
 
 TEST_F(SessionTest, ExemptRequestTimesOutOnlyWithoutAnEndpoint) {
   Peer& client = add_client_with_input("BLPOP list 0\r\n");
+  advance_time(800ms);
+  EXPECT_THAT(get_path().list_frames<ProbeRequest>(), IsEmpty());
   for (std::size_t second = 1; second <= 5; ++second) {
     advance_time(1s);
     EXPECT_THAT(get_path().list_frames<ProbeRequest>(),
