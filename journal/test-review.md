@@ -313,7 +313,7 @@ and **weaker** in that it accepts a refusal at any of those times. Other tests r
 
 ## The edits that came with the endpoints and the router
 
-An independent model reviewer read each edit of an existing test from f685ff4e to ee82e7f0.
+An independent model reviewer read each edit of an existing test from f685ff4e to 74354bb9.
 
 | Edit | Verdict | Why |
 |---|---|---|
@@ -331,15 +331,23 @@ An independent model reviewer read each edit of an existing test from f685ff4e t
 | `rejecting_partition_counts_as_observation` has another port, and closes ended sockets | As strict | It still resets every open connection of the site. |
 | `outcomes.pml` was rewritten | Stricter model, **some smaller searches** | It has two clients and more deliberate bugs. Two moves with a timeout, and a move with an expiry, now have one request in the routed searches instead of two. No search has three generations, or a move, a failover, an expiry and a timeout together. |
 | `ReplyThatIsTooLargeForItsReceiptLastsOnlyForTheTerm` | Stricter | It requires the reply within the term, and still `UNCERTAIN` after it. |
-| Of the router's new tests, one has a `write_timeout` of 9 s instead of 5 s, and one stalls 20 replies instead of 100 | **Weaker** than their first versions | The stalled replies have 10 MB in all, so the limit of 16 MiB for the router's buffers no longer shows that it stops reading them. |
-| `tests/conftest.py` reports a failed test of `routed_cluster` as skipped if a router has changed its endpoint meanwhile | **Weaker than an ordinary test** | It concerns only new cases, whose variants without a router fail as usual. But it hides any assertion, also a wrong value, after a change by any of the three routers. A command that always stalls its endpoint would always be skipped. Repeating the case, or failing on a second skip, would be stricter. |
+| A new test of a router's cut-off endpoint has a `write_timeout` of 9 s instead of 5 s | **Weaker** than its first version | The router has 4 s longer to leave that endpoint. |
+| The router's stalled client has 20 replies instead of 100 | Weaker, **restored** | 10 MB could not reach the limit of 16 MiB. It now has 15 MB and a limit of 8 MiB. |
+| The router's redirected tracking test has a RESP3 receiver instead of a subscriber | As strict for the new rule | A subscriber is now closed at a change of the endpoint, which a new test requires. |
+| `deletion_names_expired_field` pipelines the deletion with the next write, and has `HGETDEL` | Stricter in its commands, **weaker** in its timing | The case with a delay still fails. It has its own expected failure and a row in the known issues. |
+| `NoSlotIsAssignedToFullNodes` has half-full nodes; a stalled shard's requests must fail at once; a routed `XREAD` has an age | Stricter | Each requires more than before. |
+| Deliberate-bug searches have other start seeds | As strict | They wrap around, so they cover the same seeds. |
+| `tests/conftest.py` reported a failed test of `routed_cluster` as skipped if a router had changed its endpoint meanwhile | Weaker, **removed** | It hid any assertion, also a wrong value, and would always have skipped a command that stalls its endpoint. Those routers now have a silence timeout of an hour, and every failure counts. |
 
 No line of `docs/developers/guarantees.md` promises less, and one refusal code was added. The restore's line has the same condition, but it applies more often to old archives:
 in one of release 0.4 with two failovers and a resharding, 11 of 60 random times were refused that 0.4.0 accepts. Each gave the same count with `--allow-later-writes`, and each suggested time was accepted. A restore without `--time` was never refused.
 The endpoints' new promise has an exception for replies above 1 MiB, like that of site addresses.
+The promise of 110% of `max_memory` is unchanged, but two new known issues exceed it, with 225% and 129%.
 
 | Remaining loss or wrong answer, other than those of site and direct addresses | Was a fix built? |
 |---|---|
 | A client discards a late blocking pop | Yes: the reduced timeout, `UNBLOCKED`, and `nolatepops`, which [failed four tests](restarted-blocking-timeout.md#a-pop-that-is-overdue-after-a-failover) as the default. The rest needs an acknowledgement that RESP lacks. |
 | A pop with a reply above 1 MiB through an endpoint | In part: the primary [keeps the reply](outcomes-without-a-copy.md#large-replies), which ended the losses without a failure. Logging it, which would cover a change of primary, was rejected without a build or a measurement. |
 | `restore --time` after a successor of release 0.4 | Yes: [distrusting every epoch](timestamps-before-a-failover.md#arrival-times) was built, and refused ordinary times in three scripts. No process test shows the remaining case. |
+| A migrated hash loses its deadline after a deletion and a delayed write | In part: the check after `HDEL` and `HGETDEL` [was built](source-clock-offset.md#commands-that-name-an-expired-field), and fixes an immediate write. Neither option for the delayed write was built. |
+| A router does not notify a RESP3 receiver of a `REDIRECT` | [Only for subscribers](router.md#bugs). Nothing was built for this case, and it has no expected failure. |
