@@ -178,16 +178,19 @@ RevertEvidence RevertDetector::collect_evidence(const View& view) const {
   const bool includes_verified =
       !is_complete && !reach_injection_point("bug_trust_verification_before_clock_check");
   return {is_complete ? find_unobserved_members(view) : MemberFlags{true, true, true},
-          find_members_with_missed_time(view, includes_verified), get_unobserved_ends(view)};
+          find_members_without_current_time(view, includes_verified), get_unobserved_ends(view)};
 }
 
 MemberFlags RevertDetector::find_unverified_members(const View& view,
                                                     const MemberReports& reports) const {
   // An outvoted member is reachable, and has no commit that the others could have forgotten.
   if (view.has_outvoted_member) return {};
+  // A leader that has run throughout holds the lease that such a member honors.
+  const MemberFlags is_behind = resumption_time_ == MonotonicTime::min()
+                                    ? find_members_with_missed_time(view)
+                                    : find_members_without_current_time(view);
   return log::find_unverified_members(
-      reports, {find_unobserved_members(view), find_members_with_missed_time(view),
-                get_unobserved_ends(view)});
+      reports, {find_unobserved_members(view), is_behind, get_unobserved_ends(view)});
 }
 
 std::vector<WitnessedMember> RevertDetector::list_witnessed_members(const View& view,
@@ -376,8 +379,14 @@ MemberFlags RevertDetector::find_members_with_missed_time(const View& view,
            max_offset_ms - node->shard_time_offset_ms > kMaxMissedTime / 1ms &&
            !reach_injection_point("bug_ignore_missed_time");
   });
-  // A member that has yet to get the leader's time reports none while it honors a lease. In an
-  // image that lease can outlast the others' evidence of its end.
+  return is_behind;
+}
+
+// A member that has yet to get the leader's time reports none while it honors a lease. In an image
+// that lease can outlast the others' evidence of its end.
+MemberFlags RevertDetector::find_members_without_current_time(const View& view,
+                                                              bool includes_verified) const {
+  MemberFlags is_behind = find_members_with_missed_time(view, includes_verified);
   const bool lacks_member = std::ranges::count(view.reports, nullptr) > 0;
   for (std::size_t index = 0; lacks_member && index < kMemberCount; ++index) {
     const LogStatus* status = view.reports[index];
@@ -430,7 +439,7 @@ void RevertDetector::resume_observations(const View& view) {
 
 void RevertDetector::record_checked_ends(const View& view) {
   const MemberReports& reports = view.reports;
-  const MemberFlags is_behind = find_members_with_missed_time(view);
+  const MemberFlags is_behind = find_members_without_current_time(view);
   MemberFlags may_be_reverted = find_unobserved_members(view);
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     may_be_reverted[index] &=
@@ -454,7 +463,7 @@ void RevertDetector::record_checked_ends(const View& view) {
 void RevertDetector::start_observations(const View& view) {
   const MemberReports reports = get_checked_reports(view);
   if (reports == MemberReports{}) return;
-  const MemberFlags is_behind = find_members_with_missed_time(view);
+  const MemberFlags is_behind = find_members_without_current_time(view);
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     if (reports[index] == nullptr || reports[index]->leader_epoch == 0 || is_behind[index])
       continue;

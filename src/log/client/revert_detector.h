@@ -145,6 +145,9 @@ class RevertDetector {
   bool has_unobserved_last_commits(const View& view, std::string_view name) const;
   MemberFlags find_unobserved_members(const View& view) const;
   MemberFlags find_members_with_missed_time(const View& view, bool includes_verified = false) const;
+  // Also returns those that report no time, if a member is missing.
+  MemberFlags find_members_without_current_time(const View& view,
+                                                bool includes_verified = false) const;
   MemberPositions get_unobserved_ends(const View& view) const;
   void resume_observations(const View& view);
   void record_checked_ends(const View& view);

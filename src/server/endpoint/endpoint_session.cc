@@ -445,8 +445,7 @@ void EndpointSession::skip_request() {
       (!executor_.is_throttled() || may_write(*request.spec, find_command_queue())) &&
       (relayed.flags & (kFollowsWatch | kHasLostWatch)) == 0 &&
       ((relayed.flags & kFollowsSingleRead) == 0 ||
-       executor_.get_read_session().find_last_held_request(relayed) == nullptr ||
-       reach_injection_point("bug_overtake_single_read"));
+       executor_.get_read_session().find_last_held_request(relayed) == nullptr);
   const bool is_dropped =
       !relayed.get_path().is_active() || (client != nullptr && client->is_aborted);
   if (is_ordinary && !is_dropped &&
