@@ -60,3 +60,51 @@ A request on a site address passes the socket, the turn and the send twice, on t
   smaller batches, so 89% is not 89% of the capacity.
 
 So each worker needs less to do. In order: one port for all shards, so that a client's batch is one packet; sessions and log messages for each worker instead of each shard; fewer packets between nodes.
+
+## The cluster endpoint
+
+Commit c04910f8 with default settings, on another guest of the same kind, with the same data and nodes. It alternated three times with release 0.4.0, and both used its generator and relay.
+Every run had less than 0.05 cores of steal and no error. No run was discarded.
+
+```sh
+python3 bench/variants.py --stages --seconds 60 peak:scattered-cluster
+python3 bench/variants.py --stages --seconds 15 many:unpipelined-cluster
+```
+
+| | Peak: 1.8 M/s, pipelined, 60 s | 168 k/s, unpipelined, 15 s |
+|---|---|---|
+| **The limit,** p50; p99 (ms) | 2.42; 2.56-2.59 | 2.42-2.49; 2.56-2.62 |
+| **Write p50** (ms) | 5.7, 5.7, 5.4 | 2.85, 2.79, 2.75 |
+| **Write p99** (ms) | 11.0, 20.2, 12.2 | 3.54, 3.41, 3.38 |
+| Write p99.9; maximum (ms) | 19, 73, 24; 40, 131, 56 | 4.3, 4.2, 4.3; 9.7, 8.3, 7.5 |
+| Write p99 over the limit's | **4.3, 7.8, 4.8 times** | **1.3 to 1.4 times** |
+| The generator's own lag, p99 (ms) | 0.07-0.08 | 0.05-0.06 |
+| A request waits in its socket, p50; p99 (ms) | 0.10-0.13; 0.94-0.98 | 0.02; 0.23-0.26 |
+| It waits for its turn, p50; p99 (ms) | 0.02-0.03; 0.20-0.26 | 0.006; 0.03-0.05 |
+| Its batch executes, p50; p99 (ms) | 0.02; 0.03-0.05 | 0.005; 0.02 |
+| From execution to commit, p50; p99 (ms) | 2.9; 3.9-4.0 | 2.5-2.6; 3.0 |
+| Of that, the journal's sync, p50; p99 (ms) | 0.40-0.43; 1.0 | 0.32-0.34; 0.7 |
+| Its reply waits to be sent, p50; p99 (ms) | 0.15-0.23; 1.3 | 0.01-0.02; 0.21-0.24 |
+| A worker's iteration, p50; p99; p99.99 (ms) | 0.10-0.13; 0.93-0.97; 2.4-2.6 | 0.01-0.02; 0.14-0.19; 0.5 |
+| The 12 workers: user space, kernel, waiting for a core, asleep (%) | 63-65, 35-37, 0, 0 | 36-37, 63-64, 0, 0 |
+| Their cores for receiving, executing, sending, background work | 0.5-0.6, 5.7-5.9, 4.0-4.2, 1.3-1.4 | 2.2-2.3, 2.5-2.8, 4.5-4.8, 0.2-0.3 |
+| Busy time of the median, the 90th percentile and the busiest worker (%) | 100, 100, 100 | 100, 100, 100 |
+| The 3 log loops: user space, kernel, asleep (%) | 28-30, 70-72, 0 | 19-21, 79-81, 0 |
+| Cores of data nodes; of log nodes | 12.1; 3.2 | 12.0-12.1; 3.1 |
+
+The other loads of that series:
+
+| Load | Write p50 (ms) | Write p99 (ms) | Write p99.9; maximum (ms) | Generator's lag, p99 (ms) | Cores of data nodes; of log nodes |
+|---|---|---|---|---|---|
+| The peak on site addresses of 0.4.0 | 9.8, 9.4, 7.8 | 23.9, 24.1, 22.3 | 33, 31, 30; 202, 55, 70 | 1.4-1.5 | 12.1; 2.1-2.3 |
+| 168 k/s on site addresses of 0.4.0 | 2.95, 2.95, 2.88 | 3.67, 3.67, 3.54 | 5.3, 5.4, 4.3; 11.7, 9.9, 10.1 | 0.05 | 10.3-10.6; 2.9 |
+| 168 k/s on site addresses | 2.82, 2.75, 2.75 | 3.54, 3.44, 3.54 | 5.8, 5.2, 5.6; 13.2, 8.6, 10.2 | 0.05-0.06 | 12.0; 3.1 |
+| 250 k/s on cluster endpoints | 3.21, 3.15, 3.01 | 5.05, 4.65, 4.33 | 7.2, 6.7, 5.8; 13.1, 10.1, 9.6 | 0.06-0.07 | 12.0; 3.1 |
+
+- **The peak's p99 halved in the median run, on one more core, and still misses its target.** An iteration's p99 fell from 7 ms to 1 ms, and a commit's from at least 7.4 ms to 4.0.
+  Part of the gain is the generator's, whose lag fell by 1.3 ms.
+- **The worst run is unexplained.** It had no steal, and its stages equal those of the other two. Its p99.9 of 73 ms is twice that of 0.4.0.
+  The stages have no sample of kind `write`, and no row for the wait between an endpoint and a primary, or for a reply's wait behind the earlier ones of its connection. Those are the next to measure.
+- **Unpipelined, the endpoint gains little over site addresses:** 0.1 ms at p99, which is within the spread, and 1.3 ms at p99.9. Both use 1.8 cores more than 0.4.0, for 0.1 to 0.3 ms.
+  No loop sleeps at any of these rates, so busy time does not show saturation.
+- The peak on this commit's site addresses was not in the series. [Short runs](endpoint-speed.md) under steal have it.
