@@ -38,7 +38,8 @@ def main():
         cluster.run_local("kill", *DATA_NODES)
         wait_until(lambda: is_readable(tracker, 1), "the router closes the tracking connection")
         cluster.run_local("start", *DATA_NODES)
-        cluster.write_key("key", "new")
+        cluster.wait_until_healthy()
+        Connection(address, 30).call("SET", "key", "new")
         return is_readable(receiver, 2), "expected an invalidation or the end of the connection"
 
 
