@@ -29,10 +29,28 @@ A target's nodes now need room for the whole source, and otherwise only primarie
 The counts ignore what a command costs, and the work of gateways and replicas. A worker that slow commands saturate is therefore not relieved.
 `cluster top` could have asked each primary for its keys. The reports travel in the copies' status instead, because the controller needs the slots there anyway, and an operator may reach only a load balancer.
 
+## Measurements
+
+`bench/surge.py`, alternating with `--no-spread`, on an idle 32-vCPU guest. The host withheld CPU time during the first pair.
+
+| | Without moves | With moves |
+|---|---|---|
+| Share of the added even load that was served | 54, 64, 75% | All |
+| Timeouts | 8.4, 4.6, 1.4 million | None |
+| Write p99 of the base load at the end of the surge | 5.2, 1.9, 2.7 s | 23, 13, 36 ms |
+| Its worst second | 5.2, 2.6, 2.7 s | 1.3, 1.2, 0.6 s |
+| Write p99 of a light client of other shards: before; in the surge (ms) | 21, 4.2, 3.9; 18, 16, 15 | 8.4, 4.3, 4.0; 18, 14, 14 |
+| Slots that the hot shard kept, of 256 | 256 | 64, 39, 38 |
+
+The other shards' p99 misses the target of twice its usual value, with or without moves: the surge is the whole peak, whose [own p99](endpoint-speed.md) is 12 ms.
+The data was small, so a real shard's moves would take minutes. A site's loss during the surge was not measured.
+
 ## Parallel moves
 
 A node took one import at a time, because [two could saturate a worker](resharding.md). With three data nodes, that was one move in the whole cluster, and a new shard's first move waits 0.75 s for its announcement.
 Each worker now takes one import, or several of 4 MiB in all. A target sees the memory of other imports late, so a further import needs room for the largest size of each.
+
+An empty cluster now grows from 64 to 512 shards in 5.5 to 5.7 s. Release 0.4.0 had not finished after 100 s, on a busy machine. The rate with data was not measured again.
 
 ## Open: the cost of a role change
 

@@ -26,7 +26,7 @@ Only the chosen options were built, unless a row says otherwise.
 | | **It asks whether a late request is exempt** | |
 | Takeover | `SO_REUSEPORT` | Closing the old socket resets its queued connections, and a router of another cluster would silently share the port. |
 | | **The old router passes its socket on, if the cluster is the same** | |
-| Connections to the endpoint | Several | One thread with one link forwards far more than one application machine sends, and `REDIRECT` needs both sessions on one link. |
+| Connections to the endpoint | Several | One thread with one link forwards far more than one application machine sends. One endpoint worker then has all its clients, which limited a router to about 400,000 game operations/s beside the rest of the peak. And `REDIRECT` needs both sessions on one link. |
 
 **A request that crashes endpoints** is resent to each in turn. A rule that gave up after failures in two sites was written and removed: a reset of all of the router's connections
 looks the same, and is far more likely. Stock clients would carry such a request to every node too.

@@ -170,7 +170,12 @@ def compare_with_replica(start_cluster, start_standalone, start_migration):
         assert "reloading" not in migration.read_log(), migration.read_log()
         migration.kill_import()
         migration.start_import(crash_point="migration_writes_applied")
-        assert migration.process.wait(60) == -signal.SIGKILL, migration.read_log()
+        wait_until(
+            lambda: migration.process.poll() is not None or "reloading" in migration.read_log(),
+            "the import crashes",
+            60,
+        )
+        assert migration.process.poll() == -signal.SIGKILL, migration.read_log()
         migration.start_import()
         run_histories(source, seeds[2::3], is_redis)
 
