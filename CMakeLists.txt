@@ -12,6 +12,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(KEELKV_BUILD_TESTS "Build tests, test tools and microbenchmarks" ON)
 option(KEELKV_BUILD_FUZZERS "Build the libFuzzer targets (needs clang)" OFF)
+# The Makefile enables this, which makes requests faster. Without it, a change recompiles only its own
+# files, as development and the sanitizers need (journal/profile-guided-build.md).
+option(KEELKV_PROFILE_GUIDED "Optimize keelkv with the profile of a local cluster (needs GCC)" OFF)
 set(KEELKV_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
 
 # -Wrestrict and -Wmaybe-uninitialized report false positives inside libstdc++ 12.
@@ -42,8 +45,13 @@ include(cmake/modules.cmake)
 set_source_files_properties(src/base/release.cc PROPERTIES
                             COMPILE_DEFINITIONS KEELKV_VERSION="${PROJECT_VERSION}")
 
+if(KEELKV_PROFILE_GUIDED)
+  include(cmake/profile_guided.cmake)
+else()
+  add_library(keelkv_release ALIAS keelkv_cli_release)
+endif()
 add_executable(keelkv src/main.cc)
-target_link_libraries(keelkv PRIVATE keelkv_cli_release)
+target_link_libraries(keelkv PRIVATE keelkv_release)
 install(TARGETS keelkv)
 
 include(cmake/packaging.cmake OPTIONAL)

@@ -1,5 +1,7 @@
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
+# OFF skips the training run and the second compilation, at the cost of a tenth of the speed.
+PROFILE_GUIDED ?= ON
 PYTHON := /usr/bin/python3
 # ccache needs these for precompiled headers, and base_dir to share results between checkouts.
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_ctime,include_file_mtime
@@ -25,7 +27,7 @@ all: configure
 
 configure:
 	scripts/install-packages
-	$(CMAKE_CONFIGURE) -B build
+	$(CMAKE_CONFIGURE) -B build -DKEELKV_PROFILE_GUIDED=$(PROFILE_GUIDED)
 
 run: all
 	build/keelkv local up --directory .local-cluster
@@ -55,8 +57,13 @@ run-cluster-tests:
 run-regression-scripts:
 	$(PYTEST) tests/regression
 
+TRANSACTION_FAULT_TESTS := $(patsubst %,tests/fault/test_%.py,compression controller crashes drain \
+  endpoint_history gray_failures log_node_storage lost_commits lost_disks mixed_faults move_slots \
+  partitions resharding site_loss_progress unreachable_site)
+
 soak: build-tests
 	$(PYTHON) -m pytest -m soak tests
+	$(PYTHON) -m pytest --transaction-clients -m "not soak" $(TRANSACTION_FAULT_TESTS)
 	$(PYTHON) -m pytest --use-disk -m prefers_memory tests/fault
 	$(PYTHON) -m pytest --use-disk -m "not soak" tests/integration tests/clients
 
@@ -79,11 +86,13 @@ format:
 SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_forwarding.py \
   tests/fault/test_compression.py::test_estimate_and_patterns_agree_with_the_memory_of_a_cluster \
   tests/fault/test_site_sessions.py::test_route_to_the_primarys_site_fails \
+  tests/fault/test_local_reads.py::test_transactions_across_shards_cause_no_stale_read \
   tests/integration/test_budgets.py::test_silent_site_only_delays_a_reservation \
   tests/integration/test_budgets.py::test_large_pop_with_a_token_works_at_the_limit \
   tests/integration/test_live_migration.py::test_every_type_is_loaded_and_followed \
   tests/integration/test_migration_state.py::test_malformed_migration_commands_change_nothing \
-  tests/integration/test_client_tracking.py tests/integration/server \
+  tests/integration/test_client_tracking.py tests/integration/test_connection_moves.py \
+  tests/integration/server \
   -k "not within_max_memory and not within_the_memory_limit and not outlive_its_client_certificate"
 
 # A node writes its reports to its own output, so they are collected in files.

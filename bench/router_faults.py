@@ -1,9 +1,11 @@
 """Measures the longest wait of a router's clients under each fault, and the router's CPU time.
 
-usage: PYTHONPATH=tests:bench python3 bench/router_faults.py [--rate N] [--repeats N] [SCENARIO...]
+usage: PYTHONPATH=tests:bench python3 bench/router_faults.py [OPTION...] [SCENARIO...]
 
 The load is `keelkv bench` through a router in site a, whose endpoint is that of data-a1. Each site
-has two data nodes. The scenario `cost` has no fault.
+has two data nodes. The scenario `cost` has no fault. With --glide, a GLIDE client with default
+settings increments counters beside that load, and the last column counts the runs in which it gets
+an error. It needs the packages of the client tests.
 """
 
 import argparse
@@ -12,6 +14,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,9 +24,11 @@ from harness.metrics import read_metrics
 from harness.paths import find_memory_directory
 from harness.processes import read_cpu_seconds
 from harness.router import RouterProcess, wait_for_active_node
+from harness.stock_clients import COUNTER_KEYS, UNLIMITED, CounterClient
 
 FAULT_SECONDS = 2
 COST_SECONDS = 5
+GLIDE_KEYS = COUNTER_KEYS[:12]
 
 FAULTS: dict[str, Callable[[LocalCluster], object]] = {
     "none": lambda _: None,
@@ -72,19 +77,40 @@ def start_cluster(is_router_in_site: bool) -> Iterator[tuple[LocalCluster, dict[
         yield cluster, router
 
 
+def count_glide_errors(address: str, action: Callable[[], None]) -> int:
+    with closing(CounterClient("glide", "default", [address], GLIDE_KEYS)) as client:
+        client.set_limit(UNLIMITED)
+        client.wait_for_progress()
+        initial_count = sum(counter["failed"] for counter in client.counters)
+        action()
+        client.finish_increments()
+        return int(sum(counter["failed"] for counter in client.counters) - initial_count)
+
+
+def run_fault(name: str, cluster: LocalCluster, delay_seconds: float) -> None:
+    time.sleep(delay_seconds)
+    FAULTS[name](cluster)
+    time.sleep(FAULT_SECONDS)
+
+
 def measure_fault(name: str, arguments: argparse.Namespace) -> None:
     reports = []
+    failed_glide_run_count = 0
     for _ in range(arguments.repeats):
         with (
             start_cluster(is_router_in_site=name != "own-site-isolation") as (cluster, router),
             closing(start_load(router["address"], rate=arguments.rate, pipeline=32)) as load,
         ):
-            FAULTS[name](cluster)
-            time.sleep(FAULT_SECONDS)
+            action = partial(run_fault, name, cluster, arguments.delay)
+            if arguments.glide:
+                failed_glide_run_count += count_glide_errors(router["address"], action) > 0
+            else:
+                action()
             reports.append(load.finish()["measurements"][0])
     waits = [get_longest_wait_ms(report) for report in reports]
     error_count = sum(report["errors"] + report["retries"] for report in reports)
-    print(f"{name} | {statistics.median(waits):.0f} | {max(waits):.0f} | {error_count}", flush=True)
+    row = f"{name} | {statistics.median(waits):.0f} | {max(waits):.0f} | {error_count}"
+    print(row + (f" | {failed_glide_run_count}" if arguments.glide else ""), flush=True)
 
 
 def measure_cost(router: dict[str, Any]) -> None:
@@ -111,9 +137,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=int, default=100_000)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--delay", type=float, default=0, help="seconds of load before the fault")
+    parser.add_argument("--glide", action="store_true")
     parser.add_argument("scenarios", nargs="*", default=["cost", *FAULTS])
     arguments = parser.parse_args()
-    print("scenario | longest wait (ms): median | maximum | errors")
+    glide_column = " | runs with errors of GLIDE" if arguments.glide else ""
+    print(f"scenario | longest wait (ms): median | maximum | errors{glide_column}")
     for name in arguments.scenarios:
         if name == "cost":
             with start_cluster(is_router_in_site=True) as (_, router):

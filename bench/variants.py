@@ -4,6 +4,7 @@ usage: PYTHONPATH=tests:bench python3 bench/variants.py [OPTIONS] LABEL:SCENARIO
 
     --seconds N   the duration of each measurement
     --stages      adds the stages of requests, the phases of the workers and the threads' times
+    --timeline    adds the write p99 of each second, which tells an episode from a steady tail
 
 A KEY is a setting of the configuration file, such as log.read_mode, or one of these:
 
@@ -13,6 +14,7 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     clients       puts a third of the clients in each site, behind the relay, and gives them
                   "direct" or "site" addresses, their site's "cluster" or "standalone" endpoints,
                   or its "router" to the cluster endpoints; adds the traffic between sites
+    routers       the routers in each site, for clients of that kind
     sites         the sites that have clients, such as "ac"
     delay         the delay between sites in each direction, in milliseconds
     delay.SITE    a further delay of that site's nodes, in milliseconds
@@ -20,12 +22,13 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     shards        the number of shards
     data_nodes    the data nodes in each site
     workers       the workers of each data node; the default is that of `keelkv local up`
-    fault         what happens halfway: crash, silence (of a site), handover, delay or none; adds
-                  a line with the write outage and the number of elections
+    fault         what happens halfway: crash, silence (of a site), handover, delay, throttle
+                  or none; adds a line with the write outage and the number of elections
     disturbances  what else happens, joined by "+": expiry, reconnects, snapshots or disk (another
                   program's writes); adds a line that compares with a run without them
     bench.OPTION  an option of `keelkv bench`; a flag has an empty value
     side.OPTION   an option of a second `keelkv bench`, whose latency is not reported
+    side.sites    the sites whose cluster endpoints that second generator uses
     env.NAME      an environment variable of the nodes and the relay
 
 For example: default:peak quorum:peak,log.read_mode=quorum small:density,bench.rate=50000
@@ -44,6 +47,7 @@ from typing import Any
 
 from comparison.disturbances import DISTURBANCES, repeat_in_background
 from comparison.faults import FAULT_HEADER, format_fault, inject_fault
+from comparison.local_reads import LOCAL_READ_HEADER, format_local_reads
 from comparison.measuring import (
     CpuSampler,
     load_data,
@@ -52,10 +56,12 @@ from comparison.measuring import (
     start_bench,
     sum_cpu_seconds,
 )
+from comparison.routers import start_further_routers
 from comparison.servers import Server, run_process, start_keelkv, start_valkey
 from comparison.site_traffic import measure_site_traffic
 from comparison.stages import STAGE_HEADER, format_stages, scrape_nodes
 from comparison.thread_times import THREAD_HEADER, format_thread_times, sample_threads
+from comparison.timeline import get_write_p99_ms
 from harness import ENDPOINT_KINDS, KEELKV, LocalCluster, wait_until
 from harness.client_sites import make_bench_endpoint_options, make_bench_site_options
 from harness.processes import is_process_running, read_resident_bytes
@@ -94,6 +100,19 @@ SCENARIOS |= {
     "bench.connections=10752,bench.scatter_slots=",
     "multiplexed": "shards=64,bench.players=100000,bench.threads=1,bench.connections=1,"
     "bench.pipeline=256,sites=a",
+    # These have 4,000 settlements, 400 trades and 4,400 reads a second, and a quarter of that
+    # beside the peak. They need the suffix -cluster, -standalone or -router.
+    "settlement": "shards=64,bench.workload=settlement,bench.rate=8800,bench.write_fraction=0.5,"
+    "bench.connections=600,bench.threads=2",
+    "settlement_at_peak": "shards=64,bench.workload=settlement,bench.rate=2200,"
+    "bench.write_fraction=0.5,bench.connections=300,bench.threads=1,side.players=200000,"
+    "side.scatter_slots=,side.rate=1800000,side.connections=512,side.pipeline=256,"
+    "side.arrival_interval=0.00025",
+    # Site b has only a replica and readers, so its faults reach the measured writes only through
+    # local reads. This needs the suffix -cluster.
+    "third_site": "shards=1,workers=4,sites=ac,bench.players=50000,bench.rate=12000,"
+    "bench.connections=400,bench.pipeline=1,bench.threads=2,side.sites=b,side.workload=strings,"
+    "side.keys=1000,side.write_fraction=0,side.rate=5000,side.pipeline=1,side.threads=1",
     "storm": f"{SCENARIOS['bursts']},disturbances=expiry+reconnects",
     "snapshots": f"{SCENARIOS['peak']},snapshots.min_log_size=1024GiB,disturbances=snapshots",
     "disk": f"{SCENARIOS['density']},disturbances=disk",
@@ -113,6 +132,7 @@ HEADER = (
 )
 DISTURBANCE_HEADER = "  undisturbed write p99, max | largest growth of a data node's RAM"
 FLOOR_SECONDS = 1
+SITE_OPTIONS = ("relay", "server_site", "client_site")
 
 
 @dataclass
@@ -241,17 +261,23 @@ def track_memory_growth(pids: list[int]) -> Iterator[list[float]]:
         yield growths
 
 
-def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -> str:
+def measure_variant(
+    variant: Variant, seconds: int, should_print_stages: bool, should_print_timeline: bool
+) -> str:
     options: dict[str, Any] = {
         "duration": seconds,
         "no_audit": True,
         **{name: value or True for name, value in variant.take_group("bench.").items()},
     }
     options["executable"] = Path(variant.values.pop("generator", KEELKV))
-    side_options = variant.take_group("side.")
+    side_options: dict[str, Any] = {
+        name: value or True for name, value in variant.take_group("side.").items()
+    }
+    has_local_reads = variant.values.get("log.local_reads") == "true"
     fault_kind = variant.values.pop("fault", None)
     client_kind = variant.values.pop("clients", None)
     client_sites = variant.values.pop("sites", "abc")
+    router_count = int(variant.values.pop("routers", 1))
     if client_kind not in (None, *CLIENT_KINDS):
         raise RuntimeError(f"clients={client_kind} is not one of {CLIENT_KINDS}")
     disturbance_names = variant.values.pop("disturbances", "").replace("+", " ").split()
@@ -259,21 +285,28 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
         raise RuntimeError(f"disturbances {unknown_names} are not in {list(DISTURBANCES)}")
     with ExitStack() as cleanup:
         server, pid_groups = start_server(variant, cleanup, client_kind == "router")
-        if client_kind == "standalone":  # It would load only one write per commit and connection.
+        needs_endpoints = options.get("workload") == "settlement"
+        # A standalone endpoint would load only one write per commit and connection.
+        if client_kind == "standalone" and not needs_endpoints:
             del options["duration"], options["no_audit"]
             options = load_data(server, **options) | {"duration": seconds, "no_audit": True}
         if client_kind in ENDPOINT_KINDS:
             options |= make_bench_endpoint_options(server.cluster, client_kind, client_sites)
         elif client_kind == "router":
             server.bench_options.pop("tls_ca_file", None)  # A router takes plain connections.
-            options["client_site"] = [
-                f"{site}={server.cluster.get_router(site)['address']}" for site in client_sites
-            ]
+            routers = [server.cluster.get_router(site) for site in client_sites]
+            routers += cleanup.enter_context(start_further_routers(routers, router_count - 1))
+            pid_groups[-1] = [router["pid"] for router in routers]
+            options["client_site"] = [f"{router['site']}={router['address']}" for router in routers]
         elif client_kind:
             options |= make_bench_site_options(server.cluster, client_kind == "site", client_sites)
         is_keelkv = isinstance(server.cluster, LocalCluster)
         floor = measure_floor(server, FLOOR_SECONDS) if is_keelkv else {}
         if side_options:
+            if needs_endpoints:
+                side_options |= {name: options[name] for name in SITE_OPTIONS if name in options}
+            if side_sites := side_options.pop("sites", None):
+                side_options |= make_bench_endpoint_options(server.cluster, sites=side_sites)
             side_load = start_bench(server, duration=3600, no_audit=True, **side_options)
             cleanup.enter_context(side_load).wait_until_measuring()
         if disturbance_names:
@@ -298,12 +331,18 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
             time.sleep(max(seconds / 2 - 1, 0))
             fault = inject_fault(server.cluster, fault_kind)
         (run,) = bench.wait_for_report()["measurements"]
+        if has_local_reads and not fault_kind:
+            details += "\n" + format_local_reads(server.cluster)
         if fault_kind:
             details += "\n" + format_fault(
                 server.cluster, fault, run["start_unix_ms"] / 1000, run["longest_write_gap_ms"]
             )
     if disturbance_names:
         details += f"\n  {undisturbed['p99_ms']:.2f} {undisturbed['max_ms']:.2f}|{max(growths):.1%}"
+    if should_print_timeline:
+        details += "\n  " + " ".join(
+            f"{get_write_p99_ms(sample):.1f}" for sample in run["timeline"]
+        )
     period = run["start_unix_ms"] / 1000, run["seconds"]
     core_counts = [sampler.compute_core_count(*period) for sampler in samplers]
     return format_row(run, floor, core_counts) + details
@@ -313,6 +352,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--stages", action="store_true")
+    parser.add_argument("--timeline", action="store_true")
     parser.add_argument("variants", nargs="+", type=parse_variant)
     arguments = parser.parse_args()
     print(HEADER)
@@ -322,9 +362,11 @@ def main() -> None:
         print(FAULT_HEADER)
     if any("disturbances" in variant.values for variant in arguments.variants):
         print(DISTURBANCE_HEADER)
+    if any("log.local_reads" in variant.values for variant in arguments.variants):
+        print(LOCAL_READ_HEADER)
     for variant in arguments.variants:
         try:
-            row = measure_variant(variant, arguments.seconds, arguments.stages)
+            row = measure_variant(variant, arguments.seconds, arguments.stages, arguments.timeline)
         except (RuntimeError, OSError) as error:
             row = f"failed: {str(error)[-200:]}"
         print(variant.label, row, flush=True)

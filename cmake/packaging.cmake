@@ -2,14 +2,16 @@
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY deploy/ DESTINATION share/keelkv
         PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
-install(DIRECTORY docs DESTINATION share/doc/keelkv)
-install(FILES README.md CHANGELOG.md DESTINATION share/doc/keelkv OPTIONAL)
+# The manual links to all of these.
+install(DIRECTORY docs deploy examples journal spec DESTINATION share/doc/keelkv
+        PATTERN debian EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/keelkv OPTIONAL)
 install(FILES LICENSE DESTINATION share/doc/keelkv RENAME copyright)
 
 # `make portable`: the executable, with every shared library except glibc's in lib/ beside it.
 # Unlike DT_RUNPATH, DT_RPATH also applies to the dependencies of those libraries.
 add_executable(keelkv_portable EXCLUDE_FROM_ALL src/main.cc)
-target_link_libraries(keelkv_portable PRIVATE keelkv_cli_release)
+target_link_libraries(keelkv_portable PRIVATE keelkv_release)
 target_link_options(keelkv_portable PRIVATE -Wl,--disable-new-dtags)
 set_target_properties(keelkv_portable PROPERTIES
   OUTPUT_NAME keelkv RUNTIME_OUTPUT_DIRECTORY portable-link

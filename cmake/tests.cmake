@@ -24,6 +24,11 @@ endfunction()
 add_library(clock_shim MODULE tests/clock_shim/clock_shim.cc)
 add_library(resolver_shim MODULE tests/resolver_shim/resolver_shim.cc)
 
+file(GLOB model_sources CONFIGURE_DEPENDS tests/model/transactions/*.cc)
+add_executable(transaction_model ${model_sources})
+target_include_directories(transaction_model PRIVATE tests)
+target_link_libraries(transaction_model PRIVATE keelkv_base)
+
 # tests/support holds code that several test executables share.
 file(GLOB_RECURSE support_sources CONFIGURE_DEPENDS tests/support/*.cc)
 if(support_sources)

@@ -33,6 +33,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 
 ## Site addresses
 
+- [replies-with-removed-data.md](replies-with-removed-data.md): A pop executes only if its receipt can have its reply. Otherwise it waits or is refused.
 - [outcomes-without-a-copy.md](outcomes-without-a-copy.md): Each copy keeps the committed receipts and fences, which move with their slots, so a node without a copy can resend exactly once.
 - [site-ports.md](site-ports.md): The port that a client connects to identifies its site, on every node that may serve it.
 - [forwarding.md](forwarding.md): A gateway learns the outcome of its requests from receipts and fences in the log.
@@ -43,7 +44,15 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [endpoint-ports.md](endpoint-ports.md): Existing configuration files get endpoints below `client_port`, and one listener balances the workers.
 - [endpoint-streams.md](endpoint-streams.md): Each request is one item of a link, and all clients behind a gateway share a session on the primary.
 - [endpoint-channel.md](endpoint-channel.md): A move drains the shards' streams, a new relay opens before the old one is left, and a standalone connection pipelines within a shard.
+- [transaction-front.md](transaction-front.md): How an endpoint runs, orders and resends transactions across shards, and batches reads.
+- [transaction-home.md](transaction-home.md): The home of a transaction runs unchanged handlers on imported keys, of which only the observable part travels.
+- [pops-across-shards.md](pops-across-shards.md): A pop on several shards asks first and then runs one transaction, and an element wakes one worker.
+- [connection-moves.md](connection-moves.md): A slow worker passes idle connections of an endpoint to the fastest; lending their sockets had only added handoffs.
+- [peer-batches.md](peer-batches.md): A busy worker keeps its iterations short, and sends to its peers at an interval; deferring replay gained nothing.
+- [parameters-at-the-peak.md](parameters-at-the-peak.md): Randomized series of fifteen parameters found one gain, of 3% at the median.
 - [endpoint-speed.md](endpoint-speed.md): The slowest worker decides an endpoint's latency, so its workers lend sockets sooner; no other attempt gained anything.
+- [cost-at-the-peak.md](cost-at-the-peak.md): Where a worker's time goes at the peak, why prefetching failed again, and what remains above the floor.
+- [local-reads.md](local-reads.md): Promises of 8 ms let a replica answer linearizable reads; off by default, because pipelines gain nothing and site addresses' writes get slower.
 - [endpoint-feeds.md](endpoint-feeds.md): Every copy has a feed to each interested worker, so events and invalidations survive a failover.
 - [cluster-commands.md](cluster-commands.md): Each shard reports the slots that it has covered, `EVALSHA` fetches a missing script, and `INFO` shares its rounds.
 - [shared-endpoints.md](shared-endpoints.md): One port for all primaries of a worker was built and removed, because one shard delayed the others.
@@ -63,12 +72,14 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [slow-replay.md](slow-replay.md): A replica estimates the work of each effect, and replays a slow record on another thread.
 - [large-requests.md](large-requests.md): A request of many megabytes is parsed, committed and undone off its worker, and every large command has a timeout.
 - [background-fairness.md](background-fairness.md): Each shard can always run one large read and one other task, and a read is cancelled when its client leaves.
+- [participant-locks.md](participant-locks.md): A prepared part is one metadata entry, and waiting requests claim their keys.
 - [script-sandbox.md](script-sandbox.md): Scripts run on Debian's unpatched Lua, which is guarded from outside.
 - [idempotency-tokens.md](idempotency-tokens.md): A token wraps its command and is routed like a key, so stock clients need no change.
 - [expiry.md](expiry.md): A logged watermark hides expired data, which bounds the deletions of one request.
 - [shard-time.md](shard-time.md): A shard's time is the median of several machines' clocks.
 - [client-tracking.md](client-tracking.md): The port that owns a connection tracks its keys, and invalidates them only after the commit.
 - [wait-for-replicas.md](wait-for-replicas.md): `WAIT` polls the replicas' positions, and does not wait for one that is down.
+- [typed-outcomes.md](typed-outcomes.md): Receipts, tokens and rollbacks no longer decide by an error's text, and why three functions still do.
 - [request-path.md](request-path.md): A connection submits requests to channels, outcomes are typed, and a site client on the primary costs a function call.
 
 ## Data structures and memory
@@ -78,6 +89,8 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [shared-field-names.md](shared-field-names.md): Packed hashes refer to frequent field names by number.
 - [streams-as-sorted-sets.md](streams-as-sorted-sets.md): A stream is a sorted set of encoded records, and so needs no durability code of its own.
 - [allocator.md](allocator.md): The allocator is jemalloc, with the data in prefaulted huge pages.
+- [huge-pages-for-buffers.md](huge-pages-for-buffers.md): Each worker's buffers and state start in 32 MiB of huge pages that are never returned; huge pages for the code gained nothing.
+- [profile-guided-build.md](profile-guided-build.md): `make` trains the request path on a local cluster, and optimizes it with that profile and across files.
 - [defragmentation.md](defragmentation.md): The limit applies to resident memory, and one scan moves allocations out of partly used slabs.
 - [compression.md](compression.md): Idle values are compressed with zstd and dictionaries that are trained for each key pattern.
 - [compression-latency.md](compression-latency.md): Compression slowed writes through returned pages and shared cores, and not through its work on the workers.
@@ -106,6 +119,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 
 ## The cluster and its operation
 
+- [monitoring.md](monitoring.md): Who exports the cluster's state, when refused writes alert, and where the audit log is written.
 - [controller.md](controller.md): The cluster map is the state of a system log, and the controller's planner keeps no state.
 - [status-exchange.md](status-exchange.md): One observer in each site collects the status, so failure detection does not slow down with the node count.
 - [cluster-wide-state.md](cluster-wide-state.md): The controller executes changes of users and settings, and a node serves only while its users are known to be current.
@@ -134,6 +148,8 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [migration-state.md](migration-state.md): A migration is now a fenced state of the cluster, which refuses other writes.
 - [durable-trim-holds.md](durable-trim-holds.md): Each archive has a durable hold on the log, which the log nodes copy from each other.
 - [archive-parity.md](archive-parity.md): A parity object repairs one damaged archive object of each group.
+- [settlement-measurements.md](settlement-measurements.md): Settlements across shards take 6.4 ms at 1,000 a second, and saturate one worker before 4,000.
+- [restore-of-transactions.md](restore-of-transactions.md): Records name their causes on other shards, and a restore moves its cuts until no transaction is split.
 - [whole-restore-lock.md](whole-restore-lock.md): A whole restore refuses clients and replaces everything, so no resend applies twice and no later key stays.
 - [archived-users.md](archived-users.md): The catalog records users and settings, and a restore applies them before it lets clients in.
 - [timestamps-before-a-failover.md](timestamps-before-a-failover.md): A new primary marks its first entry, so a restore distrusts the last timestamps of a failed one.
@@ -141,6 +157,8 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 ## Testing and reviews
 
 - [model.md](model.md): The Spin model has no channels, and lets any request arrive late, repeatedly or never.
+- [transaction-model.md](transaction-model.md): A randomized model of transactions across shards shows the rules that moving homes, resends and expiry add.
+- [transaction-simulation.md](transaction-simulation.md): The slot checker checks strict serializability across shards, and the simulator found two livelocks and a wrong answer with it.
 - [simulator.md](simulator.md): The production code runs deterministically, under a random subset of the faults for each seed.
 - [history-checker.md](history-checker.md): A purpose-built checker handles unknown outcomes, replica reads and pipelines, and must reject wrong histories.
 - [random-thresholds.md](random-thresholds.md): Tests randomize the limits that select code paths, and check linearizability across keys.
@@ -165,10 +183,14 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [command-speed.md](command-speed.md): The CPU time of each command family is compared with Valkey's.
 - [figures-0.1.md](figures-0.1.md): This is the performance page of commit 9d4fcc2, which is kept for comparison.
 - [figures-0.3.md](figures-0.3.md): Version 0.3 ran alternately with three earlier versions and Valkey; writes gained, and `GET` costs more CPU time.
+- [figures-0.5.md](figures-0.5.md): Version 0.5 ran alternately with 0.4.0; the peak's write p99 is 5 ms without steal, and seconds in a long run with it.
 - [cost-of-fixes.md](cost-of-fixes.md): The fixes since 0.3.0 cost no measurable latency or CPU time at the peak, and reads without `machine` take a quorum round.
 - [scale-out.md](scale-out.md): The first runs on separate machines showed what limits scaling.
 - [separate-machines.md](separate-machines.md): Separate machines ran the full peak, sustained loads and faults.
 - [real-size.md](real-size.md): The whole 2 TB ran at the peak through snapshots, the loss of a site and its rebuild, and was audited after a cold start.
+- [change-stream.md](change-stream.md): What a stream of changes would need beyond the present readers of the log.
+- [endpoint-fan-out.md](endpoint-fan-out.md): What a core serves when each endpoint talks to four times as many nodes.
+- [real-size-endpoints.md](real-size-endpoints.md): Where the time goes with 2 TB on cluster endpoints: 192 machines carried a third of the peak, and one overloaded shard stalled every client.
 - [cost-of-release-0.5-fixes.md](cost-of-release-0.5-fixes.md): The split request path, the witness and the other fixes change no load beyond its noise.
 
 ## Reported bugs
@@ -224,10 +246,16 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
+- [earlier-backup-holds-new-logs.md](earlier-backup-holds-new-logs.md): The backup of an erased cluster held the logs of its successor.
+- [environment-overrides-option.md](environment-overrides-option.md): An environment variable overrode its option in `keelkv cluster`.
 - [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
+- [init-beside-earlier-map.md](init-beside-earlier-map.md): `cluster init` created a system log that could never elect a leader.
 - [keyless-command-waits-during-move.md](keyless-command-waits-during-move.md): A command for the whole shard missed the slots that moved while it waited.
+- [pops-on-full-log-disks.md](pops-on-full-log-disks.md): Open: pops cannot drain a queue that has filled the log disks.
+- [repair-narrows-token-scope.md](repair-narrows-token-scope.md): A repair restored a token with only some of its keys.
 - [replacement-discards-only-copy.md](replacement-discards-only-copy.md): The controller discarded the only copy of a write.
 - [request-path-errors.md](request-path-errors.md): Six bugs of the request path, among them a message from a refused transaction.
+- [resend-between-repairs-loses-token.md](resend-between-repairs-loses-token.md): A repair deleted the token of a write that it had brought back.
 - [safe-restart-discards-only-copy.md](safe-restart-discards-only-copy.md): `status` called the only holder of a write safe to restart.
 - [sanitizer-test-failures.md](sanitizer-test-failures.md): two tests failed by chance under ThreadSanitizer.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
@@ -244,6 +272,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [example-ignores-earlier-seasons.md](example-ignores-earlier-seasons.md): The updated example undid a season's end of 0.3.0.
 - [example-player-names.md](example-player-names.md): A player name without a hash tag stopped the example's pending work.
 - [example-publishes-old-rating.md](example-publishes-old-rating.md): The example backend published an old rating.
+- [example-transactions.md](example-transactions.md): The example settles a match and makes a trade with one script each.
 - [example-season-end.md](example-season-end.md): The example's season end restored old ratings and reversed ties.
 - [excluded-member-blocked-forced-recovery.md](excluded-member-blocked-forced-recovery.md): An election that could not win blocked the forced recovery.
 - [expiry-of-client-authority.md](expiry-of-client-authority.md): Bug: the expiry of the clients' authority was not reported.
@@ -265,6 +294,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [forced-recovery-inside-record-group.md](forced-recovery-inside-record-group.md): A forced recovery hung inside a large write.
 - [forced-recovery-loses-slot-moves.md](forced-recovery-loses-slot-moves.md): A forced recovery left slots with two owners or none.
 - [force-recover-overlooks-silent-member.md](force-recover-overlooks-silent-member.md): `force-recover` found no shard just after a log node had gone silent.
+- [forced-recovery-races.md](forced-recovery-races.md): A forced recovery raced with an election and with a late sync mark.
 - [forced-recovery-of-corrupt-log.md](forced-recovery-of-corrupt-log.md): A forced recovery timed out on a corrupt log.
 - [forced-recovery-of-corrupt-snapshot.md](forced-recovery-of-corrupt-snapshot.md): A forced recovery timed out on a corrupt snapshot.
 - [forced-recovery-skips-replica.md](forced-recovery-skips-replica.md): A forced recovery continued without the newest replica.
@@ -332,6 +362,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [proxied-requests-reach-previous-release.md](proxied-requests-reach-previous-release.md): Proxied control requests could reach release 0.3.
 - [publish-after-failed-write.md](publish-after-failed-write.md): Bug: a message was delivered although the write before it had failed.
 - [publish-fan-out.md](publish-fan-out.md): Bug: one message to many subscribers exceeded the memory limit.
+- [endless-defragmentation.md](endless-defragmentation.md): Bug: a defragmentation pass never ended, and kept every worker busy.
 - [quadratic-pattern-matching.md](quadratic-pattern-matching.md): Bug: a pattern of a subscription or an ACL rule stalled its worker.
 - [quarantine-deletes-unreplicated-prefix.md](quarantine-deletes-unreplicated-prefix.md): A returning member deleted the second copy of a recovered log.
 - [rate-limit-starves-snapshot-load.md](rate-limit-starves-snapshot-load.md): A low rebuild rate made snapshot loads fail.
@@ -395,6 +426,9 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [retired-witnesses.md](retired-witnesses.md): Retired log nodes blocked an election.
 - [reused-shard-id.md](reused-shard-id.md): A new shard reused a lost shard's ID, and its log was deleted.
 - [revoked-monitor.md](revoked-monitor.md): Bug: MONITOR outlasted its permission.
+- [revoking-the-default-user.md](revoking-the-default-user.md): A leaked password of `default` could not be revoked.
+- [router-pipeline-deadlock.md](router-pipeline-deadlock.md): A pipeline of large reads and writes never ended through a router.
+- [pop-in-two-failovers.md](pop-in-two-failovers.md): A pop lost its element in two successive failovers.
 - [s3-prefix-reported-as-corruption.md](s3-prefix-reported-as-corruption.md): An unusable S3 prefix was reported as corruption.
 - [scan-on-reused-port.md](scan-on-reused-port.md): Bug: a SCAN continued on another shard.
 - [script-caches-exceed-memory.md](script-caches-exceed-memory.md): Bug: compiled scripts on replicas made writes fail.
@@ -408,7 +442,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [slow-member-paced-snapshots.md](slow-member-paced-snapshots.md): One slow log disk paced every snapshot.
 - [slow-readers-refuse-large-request.md](slow-readers-refuse-large-request.md): Slow readers made another client's large write fail.
 - [snapshot-keeps-expanded-values.md](snapshot-keeps-expanded-values.md): A snapshot kept changed values expanded.
-- [slow-writes-to-compressed-hashes.md](slow-writes-to-compressed-hashes.md): Slow writes to compressed hashes exceed 110% of a small `max_memory` (open).
+- [slow-writes-to-compressed-hashes.md](slow-writes-to-compressed-hashes.md): Slow writes to compressed hashes exceeded 110% of a small `max_memory`.
 - [snapshot-queue-memory.md](snapshot-queue-memory.md): Writes during a slow snapshot exceeded the memory limit.
 - [source-certificates-with-host-names.md](source-certificates-with-host-names.md): A migration dialed numeric addresses that its certificates lacked.
 - [split-block-copies-reply.md](split-block-copies-reply.md): A gateway copied a block's large reply twice.
@@ -426,6 +460,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [thread-limit.md](thread-limit.md): A limit on tasks aborted nodes.
 - [timeouts-in-log-rules.md](timeouts-in-log-rules.md): The rules of the log that depend on time.
 - [tls-buffers-of-idle-connections.md](tls-buffers-of-idle-connections.md): Bug: idle TLS connections kept their largest buffers.
+- [tls-close-before-handshake.md](tls-close-before-handshake.md): Bug: a TLS client that was refused at once got no answer.
 - [tls-close-notify-ignored.md](tls-close-notify-ignored.md): Bug: a node ignored TLS close_notify.
 - [tls-encrypts-whole-replies.md](tls-encrypts-whole-replies.md): Bug: a large TLS reply was encrypted at once.
 - [token-archived-during-repair.md](token-archived-during-repair.md): A repair kept the token of a write that was archived while it ran.

@@ -120,6 +120,8 @@ mimalloc is as fast as jemalloc within the noise: its plain CPU time was 12% low
 
 ## Choice
 
+[huge-pages-for-buffers.md](huge-pages-for-buffers.md) later gave each worker a fixed amount of huge pages for its buffers too.
+
 jemalloc, with data in prefaulted huge pages. It takes 1.4 bytes per string less than mimalloc, Debian has it as a static
 library, and its extent hooks make the prefaulting possible. Free data pages are returned when they exceed 8 MiB and 2% of
 the data, checked every second.

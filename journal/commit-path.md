@@ -60,7 +60,7 @@ Three mechanisms showed their gain only on the load that they were built for, in
 | Change | Result | Kept |
 |---|---|---|
 | A confirmation inside a slice flushes only the log's sockets, and not the clients' | Write p99 7.6 to 8.3 ms against 8.5 to 9.2 on two workers | Yes |
-| Profile-guided and link-time optimization | Pipelined `SET`: 1.18 to 1.22 million/s against 1.15 to 1.18. At 1.2 million operations/s on two workers, write p99 5.1 to 5.6 ms against 6.3 to 7.1. | As `scripts/build-profiled`. It takes twice as long and runs a cluster, so `make` does not use it. A log node exits without writing its profile. |
+| Profile-guided and link-time optimization | Pipelined `SET`: 1.18 to 1.22 million/s against 1.15 to 1.18. At 1.2 million operations/s on two workers, write p99 5.1 to 5.6 ms against 6.3 to 7.1. | As `scripts/build-profiled`. It takes twice as long and runs a cluster, so `make` does not use it. A log node exits without writing its profile. [profile-guided-build.md](profile-guided-build.md) supersedes this. |
 | Only one confirmation request in flight | 0.1 ms slower at the peak's median, and within the noise on two workers | No |
 | Reno instead of BBR on every socket | No change on any load. I had suspected pacing, but 94% of the sockets never leave BBR's startup phase. | No |
 

@@ -55,7 +55,7 @@ alternating runs of 3 s at a machine load of 65 to 85. Reads of hot keys, in ms:
 | Committed version | 0.59, 0.24, 0.25 | 8.1, 5.2, 5.2 | 0.87, 0.91, 1.07 |
 | Wait | 2.62, 1.36, 1.05 | 31.7, 15.7, 7.2 | 0.90, 0.94, 1.00 |
 
-The p99 is that of the loaded machine. On an idle one, `bench/compare --only T14` gave 0.40 ms.
+The p99 is that of the loaded machine. On an idle one, `bench/compare` gave 0.40 ms.
 
 ## What could go wrong
 

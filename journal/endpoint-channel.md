@@ -55,6 +55,9 @@ Credit is for each client and shard. Sixty clients that pipelined reads of 1 MB 
 Stopping the whole gateway was too much: behind 150 such clients, another client's `SET` timed out. Each client now gets one large reply at a time while the streams are congested, and short memory stops only reads.
 The smaller window alone would not do, because a thousand clients with one large reply each still exceed any limit.
 
+Writes had passed that throttle, because their replies are usually small. 500 clients that sent `GETEX` for values of 1 MB took a primary to 567 MiB, with a limit of 256. Only its execution shows the size of a reply,
+so a write with a large one is now undone, and waits like a read. The peak was then 273 and 277 MiB, and another client's `SET` took at most 0.12 s. The test is `test_large_replies_of_writes_stay_within_the_memory_limit`.
+
 Another timeout had counted twice: `EVALSHA` took 3.5 s without a quorum, after looking for its script on its own shard and then on all. The first failure now ends the search, and fails the request.
 
 ## `XREAD` with `$`

@@ -41,6 +41,8 @@ I took that for the skew of the players, but `bench.skew=0` gave the same distri
 
 ## Kept: lending sockets between busy workers
 
+Superseded: an endpoint now [moves whole connections](connection-moves.md).
+
 [A worker lends sockets](saturated-shard.md) to one with less than 0.3 of its delay. Two things kept that from evening out an endpoint's load.
 
 - **The delay was not that of the loop.** Requests that arrive from peers during the sends wait for the next iteration, which counted as input left over. That happens in nearly every iteration,

@@ -1,5 +1,7 @@
 # A player name without a hash tag stopped the example's pending work
 
+The example [no longer has pending work](example-transactions.md). It still checks names.
+
 **Found by** an independent model tester of clients.
 
 **Symptom.** A trade with the player `}{unter` took the seller's item for good, and `resume_pending_work` then raised at that trade in every run, so later matches were never paid.

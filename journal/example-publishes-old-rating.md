@@ -1,5 +1,7 @@
 # The example backend published an old rating
 
+Superseded by [the example with one script for each request](example-transactions.md).
+
 Found by an independent model tester of clients.
 
 **Symptom.** A backend that was delayed in `resume_pending_work` set a player's leaderboard rating back from 1000 to 100. A season that ended then

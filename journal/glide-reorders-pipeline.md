@@ -11,3 +11,6 @@ The part that reaches the new primary executes at once, and the rest after its `
 **Why it is open.** The primary gets valid requests on one connection, and nothing in them tells it of earlier ones on another. Only the client can keep that order. It was not compared with Valkey.
 
 **Test.** `clients/glide_reorders_redirected_pipeline` is an expected failure.
+
+**Review.** An independent model reviewer agrees that the server cannot order two connections. An endpoint and a router present one primary, so GLIDE has no second node for a part of its batch.
+The workload `glide-batch` of `test_router_faults.py` runs on both.

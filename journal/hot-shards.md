@@ -56,6 +56,7 @@ An empty cluster now grows from 64 to 512 shards in 5.5 to 5.7 s. Release 0.4.0 
 
 `bench/scaling.py handover` gives about 40 ms of each control thread for one handover at 512 shards, on a busy machine. 55% of it is `build_topology()`, half of that for the site views, and 10% the controller's step.
 It runs about four times for each handover. The profile is flat below that: map lookups by node name, and copies of strings. A tenth of the time needs routes that consecutive topologies share, which was not built.
+A later profile had the same shape: `publish_topology()` took 64% of the thread. Even without it, about 14 ms would remain, so 3 ms also needs a controller whose step follows the change.
 
 ## Tests
 

@@ -397,3 +397,27 @@ These findings were not fixed at f8b9dc4. The first two have been [fixed](expiry
 | The six minute-long overload tests fail on eight cores, and the sustained load does not finish in 700 s | Their servers get two of those cores. Connections were lost, loads stalled, and recovery took over 1 s. |
 | `test_concurrent_copies_reserve_their_eventual_cost_on_every_node` refuses all three copies in 1 of 30 runs | The cause is unknown. |
 | `test_commands_that_are_allowed_at_the_limit_expand_a_bounded_size` failed once, after f8b9dc4, on a busy machine | The other writer got `OOM`. The guess is that recompression fell behind the expansions. |
+
+## Fifth check: release 0.5
+
+Three model testers who had not written the code used checkers of their own, on one busy machine. A model reviewer read the latest commits, and a part of the other changes since release 0.4.0.
+
+| Tester | Subject | While the fixes landed | Repeated at 3f148e11, after the last fix |
+|---|---|---|---|
+| First | Pairs of transactions, local reads, routers, slot moves, restores, upgrades and TLS | 9.3 M operations, 2,558 faults, 161 restores and 240 repairs | 800,600 operations, 199 faults, no violation |
+| Second | Stored replies of pops, packed hashes, local reads and forced recovery | 2.8 M operations, 1,804 faults and 51 restores | 367,918 operations, 173 faults, no violation |
+| Third | The package and the operators' manual, with TLS and one network namespace for each host; the upgrade from 0.4.0 and its rollback under load | Every procedure | Passed |
+
+| Find | State |
+|---|---|
+| A write succeeded beside a read that got `LOADING` while a restore unlocked, so redis-py applied it twice | Fixed |
+| Two sequences of key repairs deleted a token, so a resend applied twice | Fixed |
+| [A pop lost its element in two failovers](pop-in-two-failovers.md) | Fixed for endpoints and routers |
+| [A pipeline never ended through a router](router-pipeline-deadlock.md) | Fixed |
+| [The user `default` could not be revoked](revoking-the-default-user.md); an environment variable overrode its option; `init` and an old backup obstructed a new cluster | Fixed |
+| [Pops cannot drain full log disks](pops-on-full-log-disks.md) | Open, and left out of the repeated check |
+| Audit lines do not name a router's machine | Open |
+
+The simulator passed 20,000 new seeds of the log's faults and reverts, and 400 of endpoints and routers, at bdf16280.
+
+**Not covered:** automatic moves during a resharding, live migration under faults, the promised reply times, a real systemd, and Grafana itself. The first checker found only two of four deliberate bugs of local reads, because 4% of its operations were local.

@@ -50,3 +50,23 @@ one union ran for 22 s with a timeout of 100 ms. Each poll of the `WorkMonitor` 
 
 A `MULTI` block without data commands had no limit either: 20,000 calls of `COMMAND` stalled a worker for 6.7 s. Such commands can neither leave the worker nor
 be undone, so those after 4 MiB of replies or 100 ms get an error.
+
+## Requests that arrive whole
+
+**Symptom.** Three concurrent `SET` requests of 70 MB through endpoints or site addresses took the primary's node to 309-320 MiB with a limit of 256 MiB, and three of 30 MB to 334 MiB. Direct clients took it to 180 MiB.
+
+| Cause | Fix |
+|---|---|
+| The parser deferred only a request that arrived in parts. A primary assembles that of an endpoint first, so it ran on the worker and reserved none of its copies. So did one that had waited whole in any input. | The parser defers every request above 1 MiB. |
+| An endpoint gave up half of its input's reservation before it copied the request into its channel. | The `LargeRequest` keeps it, and passes it to the connection's account. |
+
+With both, the same runs peak at 237 MiB. Their separate gains were not measured. A value of 60 MB now gets `OOM` on such a node, as it does from a direct client.
+A `RELEASE` still decides by itself whether it leaves the worker, because the budget of the offload thread could refuse it. `SlowReleaseIgnoresLimitsToo` found that.
+
+**The refusal.** A connection with unanswered requests, and any session of a router, closed without `OOM`. The error now follows the earlier replies, and a router gets it as the reply of the request's stamp.
+The primary also counted an assembled request twice, and disconnected its client after it had admitted it.
+
+A connection still closes without the error if it cannot be the next reply soon, as behind a blocking command, or if another endpoint may have executed a router's resend.
+So does one whose forwarded bytes exceed the memory of a site address's primary, which would have to skip the rest of a request that it has not parsed.
+
+**Tests.** `tests/integration/test_large_forwarded_requests.py`, and `RequestParser.DefersALargeRequestThatArrivesWhole`.

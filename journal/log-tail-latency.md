@@ -71,6 +71,8 @@ The cause is not found. The disk is a file in the host's page cache, so a discar
 
 ### Pacing the packets between nodes
 
+Superseded: a busy worker now [sends in batches](peer-batches.md).
+
 At 250,000 unpipelined operations/s, the workers send 277,000 packets a second to peers, and 251,000 to clients. A temporary switch left at least an interval between two sends on one peer socket.
 
 | 1.5 million operations/s through endpoints | None | 150 µs | 300 µs | None |

@@ -68,7 +68,22 @@ A pipelined `HGETALL` before an `HSET` logs the whole hash, so above 64 KiB the 
 
 A receipt omits a reply above 1 MiB, which at first made every resend of such a write `UNCERTAIN`. Streams also end without any failure: with moves of an unrelated slot, 11 of 474 pops of 1.2 MB lost their element.
 A higher limit would only move the problem, and log each such element twice. The primary now keeps the omitted reply in memory until it is acknowledged, up to 64 MiB for each shard, and the same test loses none of 820.
-The cost is one copy of the reply. A change of the slot's primary still loses it.
+The cost is one copy of the reply. A change of the slot's primary still lost it.
+
+That verdict was wrong for ordinary use: `LPOP key 1000` with jobs of 2 KB exceeds 1 MiB. A receipt now has such a reply too, which logs it once more. Large replies have a limit of their own, 32 MiB for each shard,
+because four of them would otherwise fill their origin's 16 MiB and leave every small pop without a receipt. They also need free memory on every copy, so a full node still pops. The tests are `LargeRepliesOutlastTheTermAndDisplaceNoOrdinaryOne` and `test_large_pops_keep_their_elements_when_the_primary_crashes`.
+
+| No limit at all would need | Why it was not built |
+|---|---|
+| Refusing a pop whose reply cannot be stored | Pops are how an operator frees a full node or disk. |
+| Letting it wait for room | That helps only with many large replies at once, and not with one above the limit or a full disk. |
+| Replicas that derive the reply before they apply the record | `SPOP` and scripts cannot be repeated. |
+| Sending the reply to the origin before the record is logged | The request would run twice with a round trip in between, and routers would hold uncommitted data. |
+
+**Review.** An independent model reviewer agrees for a full node, full disks and a single reply above the limit. For many replies at once, waiting is a fix, and the table gives no reason against it:
+`must_postpone_large_reply()` already undoes a write with a large reply and lets it wait. The same could apply while unacknowledged replies take the room.
+One case became worse: a reply above 1 MiB beside over 65 MiB of effects is no longer kept in the primary's memory, so the end of its stream makes that write `UNCERTAIN`.
+[A later change](replies-with-removed-data.md) fixed both, and the three other cases too.
 
 ## What the simulator found
 

@@ -9,7 +9,7 @@ the nodes used only 14 of their 24 cores. Even at 100,000 operations/s it was 6 
 waiting, and the question was for what.
 
 All figures are from one otherwise idle 32-vCPU EPYC guest, with the code of commit 3b90244, 1 million
-players, the clients of T2, and 3 s per figure. **Each is one run**, and the host withheld 0.2 to 4.9
+players, 512 pipelined connections, and 3 s per figure. **Each is one run**, and the host withheld 0.2 to 4.9
 cores (*steal*), which moves p99 more than most variants do. The alternating runs of the variant that
 was kept are in [performance.md](../docs/performance.md).
 
@@ -40,7 +40,7 @@ floor, because a floor that rises with our own load would excuse anything.
 
 | At 1.8 million operations/s | Write p50, p99 (ms) | Generator lag p99 | Queued | Steal |
 |---|---|---|---|---|
-| As T2: 6 workers per node, 8 relay threads, nothing pinned | 5.96, 18.6 | 5.6 | 3.5 | 0.9 |
+| As in the published peak: 6 workers per node, 8 relay threads, nothing pinned | 5.96, 18.6 | 5.6 | 3.5 | 0.9 |
 | The generator's threads pinned | 5.96, 14.8 | 4.5 | 3.7 | 1.3 |
 | Also workers and log loops; the relay's 8 threads share the 3 cores that are left | 4.39, 12.6 | 4.5 | 1.0 | 0.3 |
 | The same, with the generator off the core that takes the disk's interrupts | 6.03, 16.1 | 5.2 | 1.0 | 2.2 |
@@ -86,7 +86,7 @@ Not tried, in the order of their promise:
 
 - A second event loop per log node. Its one loop is the busiest thread on the commit path.
 - Submitting journal writes from the loop with io_uring, which removes two of the nine wake-ups. Syncing on
-  the loop saved 60 µs when idle ([log-storage.md](log-storage.md)), and T1 misses by about 100.
+  the loop saved 60 µs when idle ([log-storage.md](log-storage.md)), and one connection's write p50 misses its target by about 100.
 
 ## The disk's core, and journal writes in flight
 

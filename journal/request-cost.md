@@ -48,7 +48,7 @@ Twice Valkey's rate leaves about 0.8 µs. The first four rows take 0.6.
 The stalls were loads of small structures (`optional<Slot>`, `Dependency`, an effect) that had just been stored field by
 field. Forcing the callers inline did not remove them; passing them by reference did.
 
-Link-time optimization gains nothing on writes, and would repeat code generation in the link of every test
+[profile-guided-build.md](profile-guided-build.md) supersedes the next verdict. Link-time optimization gains nothing on writes, and would repeat code generation in the link of every test
 executable, which ccache cannot skip. Reading the clock less often saves 3% of the whole, but the slow log would blame
 the wrong command. Neither was more than a build option or one line, so neither was committed. Overwriting an entry in place
 was not built: views, snapshots and committed reads all rely on entries being immutable.

@@ -88,9 +88,7 @@ its base `Session` holds one port and one executor, the watches are in that exec
 
 ## What remains
 
-- Code still reads an error's text in four places. `guess_failure()` does it for receipts and beside release 0.4, so a script's own error that is recovered from the log can still refuse a message.
-  `WriteLimits` undoes a script that reports `OOM` or `MIGRATING` after a refused write, because only the text shows what the script tells its client.
-  A token's block stores nothing after `NOSCRIPT` and four similar errors of its commands. A gateway compares the reply to its probe for an overdue pop with `:0`.
+- Three functions still read an error's code; see [typed-outcomes.md](typed-outcomes.md).
 - `GatewayClient` still has resends, credit and blocking in one class, and edits a resent timeout in the request's bytes.
 - A fork and the offload thread still have an environment each. They share the check of the limits and the `Failure`.
 - `read_committed_version`, `spread_connections`, `feed_interval` and `min_append_interval` stay settings. They are documented, so a constant would either reject a configuration file or silently ignore it.

@@ -15,3 +15,6 @@ An error in place of `MOVED` for each command of a watching connection was rejec
 A block with a token keeps its errors, because a null reply would state that the token is unused. So does one whose next `WATCH` would succeed here, which would otherwise be retried for ever.
 
 **Tests.** `clients/handover_loses_watch`, `clients/slot_move_loses_watch` and `ExecutorTest.RefusalOfAWatchedBlockBecomesAConflict`. `clients/redirected_read_loses_watch` is an expected failure.
+
+**Review.** An independent model reviewer agrees that no server can tell such a block from one without `WATCH`. An endpoint and a router send no redirection, so the client keeps its connection,
+and a router answers the block of a lost watch with a conflict. The workload `watch` of `test_router_faults.py` runs on both.

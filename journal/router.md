@@ -45,7 +45,7 @@ looks the same, and is far more likely. Stock clients would carry such a request
 | After a short program's router had taken over, nobody listened. | The replaced router had closed its socket. | A router with a program takes no part in takeovers. | `test_router_with_a_program_takes_no_listener_and_can_select_a_port` |
 | A subscription returned after `RESET`. | The next `SUBSCRIBE` of the pipeline hid the change of the subscriptions' size, by which it was noticed. | `RESET` always replaces the list. | `test_subscription_that_a_pipelined_reset_has_ended_stays_ended` |
 | A resolved `XREAD` timed out early. | The endpoint and the router both deducted a delay. | The update says how old its timeout is. | `ResendsTheResolvedFormOfABlockedRequest` |
-| The receiver of a `REDIRECT` kept a stale cache after an outage, and an invalid ID after any change. | Only trackers were closed, and applications watch only the receiver. | A subscriber of `__redis__:invalidate` is closed at each change. The router does not know a RESP3 receiver without that subscription, so that case is open. | `test_subscriber_of_invalidations_is_closed_because_its_id_changes` |
+| The receiver of a `REDIRECT` kept a stale cache after an outage, and an invalid ID after any change. | Only trackers were closed, and applications watch only the receiver. | A subscriber of `__redis__:invalidate` is closed at each change. A RESP3 receiver needs no subscription, so the tracker's update names it, and the router closes both in an outage. A flag on the receiver itself could reach the router after the tracker's first reply. | `test_subscriber_of_invalidations_is_closed_because_its_id_changes`, `clients/routed_redirect_receiver_misses_outage` |
 | A committed block got `EXECABORT`. | The new endpoint refused its only write or its `MULTI`, so the block did not count as writing. | Every rejected resent block gets `UNCERTAIN`, and a refused resent `MULTI` ends the session. | `test_executed_block_is_not_reported_as_refused` |
 | An acknowledged `HELLO` or `SUBSCRIBE` was lost. | A chunk had no update while a later request was delegated, out of a wrong fear that it had changed the state already. | Each chunk has its update. | `test_state_is_kept_while_a_command_for_all_shards_waits` |
 

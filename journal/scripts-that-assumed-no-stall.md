@@ -11,7 +11,7 @@ Four other setups now wait for a condition that they assumed: reachable nodes be
 and the roles and the state of a source cluster. No limit, workload or assertion has changed.
 
 **Not changed.** Many scripts keep one connection to the primary, and fail if it moves. Continuous stalls of 80 ms made 4 of 207 scripts fail:
-three after the controller had moved a [slow primary](../docs/operators/operations.md#a-slow-primary) as documented, and one whose `FLUSHALL` of all shards took over 250 ms.
+three after the controller had moved a [slow primary](../docs/operators/failures.md#a-slow-primary) as documented, and one whose `FLUSHALL` of all shards took over 250 ms.
 
 **Not reproduced.** `topology/site_client_loops_on_reused_port` passed 22 runs with stalls of about 2 s. Shorter ones showed [a bug of `cluster init`](own-cluster-taken-for-another.md), which may have caused its one failed setup.
 

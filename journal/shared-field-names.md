@@ -2,7 +2,7 @@
 
 ## Problem
 
-T8 allows 436 bytes for a key with 20 fields of 8-byte names and 10-byte values. The payload alone is 376 with
+The memory target allows 436 bytes for a key with 20 fields of 8-byte names and 10-byte values. The payload alone is 376 with
 the key's name. With one length byte per string, the fields need the 448-byte size class, so no layout that
 stores the names can meet the target. Inventories also reach over a thousand fields, where Valkey has long
 switched to a table with an allocation per field.
@@ -42,4 +42,4 @@ are increments that keep the size, so hashes stay packed up to 2,048 fields.
 I expected shared names to speed up reading all fields as well. For 1,000 fields it is slower, probably because
 each name is a separate load from 32 KiB of dictionary, while inline names arrive with the hardware prefetcher.
 
-End to end the T8 hash took 421 resident bytes against Valkey's 509 (`bench/compare --only T8`, one run).
+End to end that hash took 421 resident bytes against Valkey's 509 (`bench/compare`, one run).

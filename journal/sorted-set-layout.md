@@ -3,13 +3,13 @@
 ## Problem
 
 A leaderboard has up to 40 million members, and must give a rank, a score update and a deep page in
-logarithmic time. T8 allows 44 bytes for a 12-byte member with its 8-byte score, so 24 bytes for all
-structure. T7 asks for three times Valkey's rate. On this machine a random read costs 400 to 600 ns, so the
+logarithmic time. The memory target allows 44 bytes for a 12-byte member with its 8-byte score, so 24 bytes for all
+structure. The speed target asks for three times Valkey's rate. On this machine a random read costs 400 to 600 ns, so the
 roofline is the number of *dependent* cache misses.
 
 ## Options
 
-The first three rows are arithmetic. They were not built, because they cannot meet T8.
+The first three rows are arithmetic. They were not built, because they cannot meet the memory target.
 
 | Layout | Bytes per member | Dependent misses of a rank |
 |---|---|---|
@@ -101,7 +101,7 @@ The 40% case takes the same path in both; its gain came with the changes to the 
 costs about 220 ns per member and a copy 100, so a middle-sized removal still blocks the worker. Making it logarithmic needs
 a digest per leaf, a member index that tolerates stale slots, and undo by reattaching subtrees. That was not built.
 
-End to end, `bench/compare --only T7 T8 --repeats 1` on the shared machine, before the prefetch fix: 257,000 ZADD/s
+End to end, one run of `bench/compare` on the shared machine, before the prefetch fix: 257,000 ZADD/s
 against Valkey's 65,800; 656,000 ZREVRANK/s against 111,000; 40.8 resident bytes per member against 69.2.
 `docs/performance.md` has the current figures.
 

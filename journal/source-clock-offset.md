@@ -75,6 +75,8 @@ An independent model tester then found that Valkey 9 keeps an expired field in a
 The import now asks such a source for the key's deadline after each `HDEL` of several fields, and reloads after a `RENAME` of a missing key. `migration/deletion_names_expired_field` is the test.
 That attempt is incomplete. If the new field follows 30 ms later, the answer arrives while the key is absent on the target, and 3 of 5 keys still lost their deadline.
 Remembering each such key until its next write would need memory for every hash with a deadline. Asking whether the source's hash has a live field needs a further right there. Neither was built.
+The import instead asks the target whether the key exists when it applies the answer. Only a key that the source has and the target lacks is remembered, and checked again after its next write.
+The source replicates the deletion of the expired field, so that write always comes. It costs one read on the target for each checked key. `migration/late_write_follows_deletion_of_expired_field` is the test.
 
 **Cost.** Each checked key gets another write for each distinct deadline. Under a steady load of such commands, a restart of the import or a failover of the source can load the shard again.
 An application that keeps sorting by fields whose lifetimes it refreshes together can keep the import reloading, and so from a cutover.

@@ -43,7 +43,7 @@ because a shard cannot tell that its one command is part of a pipeline. The sing
 
 ## What works
 
-Tokens, and the [documented settings](../docs/developers/clients.md#settings-for-at-most-once-writes-and-fast-failover), which the tests run with pipelines too.
+Tokens, and the [documented settings](../docs/developers/client-settings.md), which the tests run with pipelines too.
 
 ## Review
 

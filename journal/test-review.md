@@ -351,3 +351,63 @@ The promise of 110% of `max_memory` is unchanged, but two new known issues excee
 | `restore --time` after a successor of release 0.4 | Yes: [distrusting every epoch](timestamps-before-a-failover.md#arrival-times) was built, and refused ordinary times in three scripts. No process test shows the remaining case. |
 | A migrated hash loses its deadline after a deletion and a delayed write | In part: the check after `HDEL` and `HGETDEL` [was built](source-clock-offset.md#commands-that-name-an-expired-field), and fixes an immediate write. Neither option for the delayed write was built. |
 | A router does not notify a RESP3 receiver of a `REDIRECT` | [Only for subscribers](router.md#bugs). Nothing was built for this case, and it has no expected failure. |
+
+## The edits that came with transactions across shards
+
+An independent model reviewer read each edit of an existing test after 0f918434, and two earlier ones.
+
+| Edit | Verdict | Why |
+|---|---|---|
+| A leader that has missed no time accepts a member without a time (ca584b05) | No test changed, and the rule holds | Its lease has not lapsed, so such a member cannot have forgotten a later election. Candidates keep the stricter rule and its deliberate bug. No simulator test is aimed at the exception. The deleted deliberate bug was enabled by no test. |
+| `test_migration_against_replica.py` stops waiting for the crash when the import reloads | As strict | It still requires `SIGKILL` within 60 s. |
+| `test_several_slots_are_refused_without_an_effect` is deleted | A test of a removed refusal | `test_cross_shard_requests.py` and `test_cross_shard_queues.py` execute each of its requests. |
+| The test of a blocked command sends `GET` and `RPUSH` in turn | As strict | The old test was wrong: a cluster endpoint does not order two slots. The replies are the same. |
+| `routed_redirect_receiver_misses_outage` waits 30 s instead of 2, and it and `late_write_follows_deletion_of_expired_field` must pass | Stricter | Both were expected failures. Without its fix, the first gets no notice at any time. |
+| Two `OutcomesTest` cases have little memory | As strict | They still reach the omitted reply, with the same assertions. A new case covers the stored one. |
+| `EndpointLendsAtASmallerDifferenceOfDelays` is deleted | A test of deleted code | Two tests of `plan_move_step()` replace it. |
+| The example's tests use a standalone endpoint, and crash only after the first request | As strict for the new example, **weaker** on the addresses | A match or trade is one request, and its state must now be complete without a recovery. No test runs the demo on a site or direct address, which it no longer supports. |
+| `example_publishes_undone_rating` and `test_delayed_backend_that_crashes_leaves_no_outdated_rating` are deleted; three scripts repeat a whole match | Tests of deleted code | No separate publication exists. The restore's script now requires exact ratings instead of equal ones. |
+| The endpoints' simulations moved to `endpoint_scenarios.cc` | As strict | Their seeds, limits and random draws are unchanged. |
+| The slot checker has keys of several slots | As strict for one slot | The new draws need several slots. Across slots only one key has near deadlines, because each shard reads its own clock. |
+| On a cluster endpoint, the simulator's slot clients require their order only within each slot | As strict | Their keys share a slot, and each request names one. |
+| The slot checker accepts two more texts of `OOM` | Slightly weaker | Only runs with shortages accept them, and such a write must still never apply. |
+| The slot histories are not checked after a permitted loss, and have no clock tolerance under clock faults | No existing run changed | Only the new scenarios have either. |
+| The resharding simulation recognizes another finish message; the backup model moves slots with `SlotExporter` | As strict | The first keeps its aimed faults at version 4, and the second uses the real code with the same draws. |
+| `run_checked_clients()` has two more clients | Stricter | No limit changed. |
+| `urgent_stream_test.cc` is deleted | Tests of deleted code | A worker no longer polls between its sends. `SendLimitTest` keeps its assertions. |
+| `test_large_change_of_a_participant_whose_memory_fills` has 128 MiB and smaller steps, and is a soak test | As strict, but **no longer in CI** | A unit test and a test of the buffer limit replace it there. |
+| `FloorSurvivesTheDeletionOfARestoresKeys` loads its key in a migration | As strict | It had crashed on its own command table. The same function deletes the keys. |
+| The new `test_large_reads_stay_within_the_memory_limit` has its 12 concurrent clients only as a soak test | **Weaker** in CI, by the reviewer's own edit | Of 68 runs, one lost a connection, probably as a slow reader, and one peaked at 278 MiB against the limit of 281. With one client, 48 runs passed with at most 260 MiB. |
+| The equivalence test repeats a blocking `XREAD` from `$` that a move has refused | Slightly weaker | Only that refusal is repeated, at most 20 times, and the final replies must still be equal. |
+| The simulator has options for local reads | As strict | They are off by default, and then draw the same random numbers. |
+
+One line of `docs/developers/guarantees.md` had come to promise less. Its exception for a reply above 1 MiB had become one for any reply that cannot be stored, which includes those above 256 bytes on low disks.
+The line has the limit of 1 MiB again, and the smaller replies remain a [known issue](../docs/known-issues.md).
+
+## The edits after baef10a8
+
+An independent model reviewer read each edit of an existing test after that commit.
+
+| Edit | Verdict | Why |
+|---|---|---|
+| `continue_without_site_a()` in `test_lost_commits.py` wipes the data nodes | Same assertions, but **weaker** in coverage, and now restored | The wait for the system shard was wrong, because a witness lets it elect. But wiping removed the only run of that scenario with witnesses, in which [both races](forced-recovery-races.md) had appeared. `test_forced_recovery_of_reverted_member_with_witnesses` runs it again. In 2 of its first 60 runs, the tool asked for the address of the node with the newer map, so the test follows that advice. |
+| Its fixture appends a record to the system shard before the image | As strict | No limit changed, and every member still lacks the same writes. The journal's cause is likely, but was not proved. 70 further runs passed. |
+| `test_alerts.py` takes its healthy series from a cluster with routers, once no site reports a problem | Stricter | The old cases and their minutes are unchanged, and more series must fire nothing. |
+| `test_local_reads.py` has a shared base for its clients, and its soak history has transactions | Stricter | The check of each reply is unchanged. |
+| `test_router_faults.py` has a GLIDE client with a long timeout | Stricter | It may get no error. The default clients keep their allowance for timeouts. |
+| `test_connection_moves.py` also runs with TLS, and `test_endpoint_tools.py` through routers | Stricter | The old parameters remain. |
+| `test_full_disks_keep_a_popped_element_and_are_drained` crashes the primary only once | As strict, with a gap | The old loop tried to kill a dead process after an `OOM`. If the first pop gets `OOM`, that run crashes during no executed pop. |
+| `slow_field_expiry_exceeds_memory_limit` and `script_with_many_keys_blames_small_key` must pass | Stricter | Both were expected failures, and their limits are unchanged. |
+| `test_removed_nodes_are_not_ready` checks a log message, and `test_reads_of_a_slot_that_is_being_loaded_or_paused` two blocks | Stricter | They only add assertions. |
+| The simulator's endpoint clients can pause; `TestPath` and `HomeTest` have further parameters; `CheckedExecutor` has a new return type | As strict | The defaults behave as before, and draw the same random numbers. |
+| Tests name the manual's new pages | As strict | They run the same snippets and rules. |
+
+## The last edits of release 0.5
+
+Another independent model reviewer read these.
+
+| Edit | Verdict | Why |
+|---|---|---|
+| `RequestThatTwoStoppedNodesHadIsNotResent` became one test for writes and one for reads | As strict for [the new rule](pop-in-two-failovers.md) | A write has the old assertions after a third stopped node |
+| The search for `bug_accept_older_path` starts at seed 2 | As strict | In seed 1 that bug now fails a `KEELKV_CHECK`, which aborts the search: the older recorder keeps its permit to write. Seed 1 passes without the bug. |
+| The router's pipeline of large reads and writes has a second form | Stricter | No test covers the backpressure on a client that does read. |

@@ -7,7 +7,7 @@ The rule for offloading sockets is superseded by [saturated-shard.md](saturated-
 One worker owns a shard copy, so that its data needs no locks. An unpipelined request costs that
 worker one `recv` and one `send`, about 10 µs together, and under 1 µs of execution. A shard
 therefore stops near 90,000 requests/s, while one shard can take 5 to 10 times the mean load of
-28,000 requests/s. T6 asks for 1.4 times Valkey with four I/O threads.
+28,000 requests/s. The target asks for 1.4 times Valkey with four I/O threads.
 
 ## Options
 
@@ -43,9 +43,9 @@ With evenly loaded workers the mechanism costs nothing measurable: at 900,000 ga
 64 shards, write p99 was 5.8-10.0 ms with it and 5.8-6.4 ms without, and the 10.0 ms run was the one
 in which the host withheld the most CPU time.
 
-Writes gain less. With four workers, T3's 1,000 connections reach 128,000 writes/s (92,400-128,000) against 79,200 with
+Writes gain less. With four workers, 1,000 unpipelined connections reach 128,000 writes/s (92,400-128,000) against 79,200 with
 one on a steadier machine, and the writes per CPU-second of all processes fall from 52,100 to 28,800
-(`bench/compare --only T3-four-cores`).
+(`bench/compare`).
 
 Option 1 stays behind the switch for a node whose quiet shards must never share a core's time with a
 hot one.

@@ -69,3 +69,9 @@ No process test has the first two cases, which need a crash between a commit and
 
 **Cost.** A log node reads the wall clock once for each entry. What release 0.4 has stored or archived has no arrival times. There, a time after the last write of an epoch or of the archive needs `--allow-later-writes`, within that write's round.
 Most times in an archive of release 0.1 need it too.
+
+**Review.** An independent model reviewer agrees that distrusting every epoch refuses too many times. But that attempt does not show that the remaining case has no fix. Only `Archiver`'s knowledge of the finalization is missing:
+if the cluster map recorded its time, the rule for release 0.4 could apply to each earlier change of an epoch, whenever the archive began. A cluster that never ran release 0.4 would have no further refusal.
+
+That closed the case. The map records only that there was an upgrade, which needs no clock, and an archive's first round after it applies the rule to all that the log has so far.
+So an archive that begins long after an upgrade refuses a few more times from before its start. The test is `test_archive_that_begins_after_an_upgrade_distrusts_earlier_takeovers`.

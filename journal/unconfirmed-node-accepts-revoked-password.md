@@ -42,7 +42,18 @@ Counting the majority only while a node reaches the log of one of its shards was
 **Test.** `security/node_of_earlier_cluster_keeps_users`. Its first version sent `AUTH`, and passed without the fix: such a node's round takes longer than `AUTH` waits, but renews the lease.
 
 Nodes that resumed together could still confirm each other before those reports. A node whose lease has ended now counts a majority of data nodes only after 3 s (`security/nodes_of_earlier_cluster_resume_together`).
-That delays its return by as much during an outage of the system log. A node whose clocks were stopped still has its lease. Delaying its rounds too would refuse `AUTH` at the start of every such outage.
+That delays its return by as much during an outage of the system log.
+
+A node whose clocks were stopped still has its lease. Its query of the system log fails at once, because the log nodes have closed its connections, so two such nodes accepted a password within milliseconds
+(`security/suspended_nodes_of_earlier_cluster_accept_user`).
+
+| Option | Result |
+|---|---|
+| Count the majority 0.7 s after the first round without a log quorum | Chosen. Log nodes that answer have reported by then. `AUTH` waits that long at the start of an outage, within its timeout of 2 s. |
+| The same with 3 s | Tried. With log nodes that are silent for 2.5 s, `AUTH` is refused, but only because its timeout passes, as it then does at the start of every outage. A longer silence defeats any delay. |
+| Never count the data nodes | Every outage of the system log would end `AUTH` and replica reads. |
+
+While the log nodes are silent, both nodes get the same messages as in an outage of their own system log, in which they must serve. `security/earlier_cluster_accepts_user_while_log_is_silent` is the expected failure.
 
 ## Review
 
@@ -50,3 +61,4 @@ An independent model reviewer agrees with the choice of the peer port. The gap f
 That would leave only `status` and `INFO`, but would break the documented command of every cluster without a password, and would protect nothing without peer TLS.
 
 If no log node answers, nodes of an earlier cluster cannot be told from nodes in an outage of the system log, which must keep serving.
+A second independent model reviewer confirms that argument and the attempt with 3 s. The gap follows from the decision to serve during such an outage, so it is a trade-off and not an impossibility.

@@ -16,7 +16,7 @@ python3 bench/variants.py --stages --seconds 60 scattered:peak-site,bench.player
 ```
 
 The shard count and the rate are the game's. **The data is not:** 200,000 players instead of 40 million, because 2 TB in three copies need [192 machines](real-size.md).
-So cache misses, snapshots and compression cost less here than at the real size.
+So cache misses, snapshots and compression cost less here than at the real size, which has [its own table](real-size-endpoints.md#the-table).
 
 The load is continuous and has no phases, so the table gives requests' quantiles and the spread over the workers.
 
@@ -108,3 +108,82 @@ The other loads of that series:
 - **Unpipelined, the endpoint gains little over site addresses:** 0.1 ms at p99, which is within the spread, and 1.3 ms at p99.9. Both use 1.8 cores more than 0.4.0, for 0.1 to 0.3 ms.
   No loop sleeps at any of these rates, so busy time does not show saturation.
 - The peak on this commit's site addresses was not in the series. [Short runs](endpoint-speed.md) under steal have it.
+
+## With connection moves and batches
+
+These are single runs on one guest, of a profile-guided build with [connection moves](connection-moves.md) and [batches](peer-batches.md). The settings were the defaults, and no run had an error.
+
+```sh
+python3 bench/variants.py --stages --timeline --seconds 60 peak:scattered-cluster
+```
+
+| | Peak: 1.8 M/s, pipelined, 60 s |
+|---|---|
+| Steal (cores) | 0.1 |
+| **The limit,** p50; p99 (ms) | 2.42; 2.59 |
+| **Write p50; p99;** p99.9; maximum (ms) | **4.85; 7.01;** 10.9; 27.5 |
+| Write p99 of each second: least, median, greatest (ms) | 5.9, 6.6, 15.5 |
+| A request waits in its socket, p50; p99 (ms) | 0.08; 0.48 |
+| It waits for its turn, p50; p99 (ms) | 0.03; 0.14 |
+| From execution to commit, p50; p99 (ms) | 3.0; 4.3 |
+| Of that, the journal's sync, p50; p99 (ms) | 0.45; 1.3 |
+| Its reply waits to be sent, p50; p99 (ms) | 0.09; 0.34 |
+| A worker's iteration, p50; p99; p99.99 (ms) | 0.05; 0.46; 0.98 |
+| The 12 workers: user space, kernel (%) | 63, 37 |
+| Their cores for receiving, executing and sending to peers, sending to clients, background work | 2.1, 7.9, 0.5, 1.2 |
+| Cores of data nodes; of log nodes | 12.1; 3.2 |
+
+| Other loads, 5 to 7 s | Write p50; p99 (ms) |
+|---|---|
+| The peak | 4.65; 6.16 |
+| With two data nodes of two workers in each site | 5.44; 7.34 |
+| With TLS | 6.23; 25, and 1,242 in the first second |
+| Through two routers in each site | 8.39; 117, and 11 to 41 after the first second |
+| 250 k/s, unpipelined | 3.08; 3.83 |
+
+- **The peak still misses 5 ms, and 250 k/s misses 3.6.** The tail is now steady instead of episodic. A connection's batch of about 55 requests waits for its slowest, so write p50 is about a single request's p90.
+- Three data nodes in a site had 1.6 s before these changes, because `local up` then gives each one worker: nine in all, which cannot carry the peak.
+- A router still has one link, and so one worker. Two in a site load two of its four workers.
+
+## Against release 0.4.0
+
+Commit f965d99f with default settings, alternating three times with 0.4.0 on one guest, for 60 s each. No run had steal or an error, and the limit's p99 was 2.5 to 2.6 ms.
+
+| The peak | Write p50 (ms) | Write p99 (ms) | Write p99.9; maximum (ms) | Cores of data nodes; of log nodes |
+|---|---|---|---|---|
+| Cluster endpoints | 4.39, 4.26, 4.39 | **10.9, 6.5, 6.5** | 85, 14, 11; 200, 36, 30 | 12.1; 3.2 |
+| Site addresses of 0.4.0 | 9.7, 7.5, 8.8 | 29.6, 22.3, 24.4 | 64, 31, 33; 359, 63, 66 | 12.1; 2.1 |
+
+The quiet runs are at 2.5 times the limit. In the first run, the wait for a turn had a p99 of 54 ms, against 0.2 and 0.4. That backlog is unexplained.
+At 250,000 unpipelined operations/s for 15 s, write p99 was 3.67, 3.54 and 4.06 ms.
+
+## Ten minutes, and the episodes
+
+One run of 10 minutes at commit baef10a8, with the default build and settings, had 0.3 cores of steal and no error. It was the first at the default rate of snapshots.
+**Write p50 was 4.1 ms, p99 41.9, p99.9 76, and the maximum 171.** It had no timeline, so its cause is inferred from the runs below.
+
+I had expected snapshots, trims or long background steps. A run of 170 s logged every iteration above 3 ms, and sampled all servers with `perf`. It had no profile-guided build, and 0.03 cores of steal.
+Write p50 was 5.5 ms, p99 10.7, and the maximum 145.
+
+| Suspect | Measurement |
+|---|---|
+| Snapshots | There were 122, from the 49th second on. Seconds with one had a median p99 of 8.5 ms, and the others 7.9. The journal's sync had a p99 of about 2 ms instead of 1.1. |
+| Long steps, page faults, table growth | 46 iterations of the 12 workers exceeded 3 ms, for 0.2 s in all. The longest, 10 ms, stopped a whole node and had almost no samples. The step of 98 ms did not recur. |
+| One worker's backlog | **Each of the four seconds above 25 ms had one worker whose mean iteration was 0.8 to 1.6 ms, against 0.3 to 0.4 for the median worker.** It had no step above 4 ms, its usual 8 to 10% of background work, and its usual profile. One of the four had no snapshot. |
+
+So such a worker has more of its usual work, or does it more slowly. In another run, each worker timed a fixed loop of register additions every 2 ms. These are its periods of 250 ms, sorted by that time, at 1.55 M operations/s with 1.1 cores of steal:
+
+| Share of the periods | The fixed loop (µs) | Mean iteration, weighted by time: median; p99 (µs) |
+|---|---|---|
+| The fastest 10% | 1.74 | 84; 195 |
+| The next 20% | 2.16 | 145; 436 |
+| The other 70% | 2.87 to 3.27 | 216 to 308; 6,600 to 8,300 |
+
+**A core's speed varies by a factor of 1.8, which steal does not show.** The loop touches no memory, so the likely cause is the other hardware thread of the host's core. The guest sees no such topology.
+Every second one of the 40 worst periods was printed, and none had a fast core. A run at 1.8 M/s with 0.1 cores of steal agreed: the loop took 2.2 to 3.6 µs, iterations 114 to 269 µs, and 2.5 µs or more in the worst periods.
+On a slow core, a worker is idle for at most 2% of the time, so a little steal or a few hot keys start a backlog, and only its connections can move away.
+
+**What stands in the way of 5 ms is therefore CPU time for each operation,** about 6.7 µs on 12 workers. The profile is flat: `memmove` has 4.6%, and no other function more than 2%.
+[No scheduling parameter](parameters-at-the-peak.md) moves p99 by more than a few percent.
+At baef10a8, a defragmentation pass also never ended once it had begun, and took 5 to 12% of every worker from then on.
+The run of 170 s shows no sign of one. Whether the 10 minutes had one is not known.

@@ -69,3 +69,16 @@ The first run then locked every slot and exited, and no control entry named its 
 
 **Fix.** A shard keeps the IDs of about 750 earlier migrations. The run's number in `BEGIN` was rejected: it changes the command, and would not cover a live migration, which has none.
 **Tests:** `backup/stalled_restore_locks_slots_after_later_one` and `test_begin_is_refused_after_later_migrations_have_ended`. A shard that was added after the abort knows no such ID.
+
+## A write succeeded beside `LOADING`, and redis-py sent it again
+
+The shards unlock one after another, so one accepted writes while reads of another still got `LOADING`. redis-py treats that error as a broken connection, and by default resends the whole pipeline or block.
+Through a router, an independent model tester saw `MULTI; INCR a; GET b; EXEC` apply twice in 4 of 5 restores. With one slot left locked, the plain pipeline `INCR a; GET b` applied four times.
+
+**Fix.** The unlock first sends `END ... PREPARE` to every slot, after which reads are served and writes are still refused. The tester's load then had no duplicate in 10 restores.
+Refusing the whole block would not help a pipeline. `APPLY` with a complete origin was rejected because a restored `maxmemory` can refuse it, and only the slots' writer can send it.
+**Test:** `test_reads_are_served_before_any_slot_accepts_writes`. **Cost:** 16,384 more requests.
+
+A participant with an incomplete slot now also refuses the whole block (`test_reads_of_a_slot_that_is_being_loaded_or_paused`).
+The start of a restore or a live migration has no such window, because every slot refuses writes before any becomes incomplete. At a cutover, all are complete.
+`migration abort` and `migration detach --allow-incomplete` had it, and now send `PREPARE` too (`test_incomplete_slots_serve_reads_before_any_is_unlocked`).

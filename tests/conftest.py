@@ -29,6 +29,11 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--endpoint-clients", action="store_true", help="add endpoint clients to every checked load"
     )
+    parser.addoption(
+        "--transaction-clients",
+        action="store_true",
+        help="add the checker of transactions across shards to every checked load",
+    )
 
 
 def pytest_report_header() -> str:
@@ -110,6 +115,9 @@ def start_load(
     def start(running_cluster: LocalCluster, **game_options: Any) -> CheckedLoad:
         game_options.setdefault("has_site_clients", pytestconfig.getoption("site_clients"))
         game_options.setdefault("has_endpoint_clients", pytestconfig.getoption("endpoint_clients"))
+        game_options.setdefault(
+            "has_transaction_clients", pytestconfig.getoption("transaction_clients")
+        )
         loads.append(CheckedLoad(running_cluster, **game_options))
         loads[-1].start()
         return loads[-1]

@@ -16,6 +16,7 @@ FAULT_HEADER = (
 )
 SITE = "b"
 NODE = "data-b1"
+THROTTLE_DURATION_S = 5
 ELECTION_PATTERN = re.compile(r"^(\S+)Z info shard \d+ is led by this node", re.MULTILINE)
 
 
@@ -42,9 +43,23 @@ def crash_node(cluster: LocalCluster) -> Fault:
         return Fault(start_time, time.time())
 
 
+def throttle_node(cluster: LocalCluster) -> Fault:
+    """Lets the node run for 2 of every 20 ms, and returns after THROTTLE_DURATION_S."""
+    pid = cluster.get_node(NODE)["pid"]
+    fault = Fault(time.time())
+    while time.time() < fault.start_time + THROTTLE_DURATION_S:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.018)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.002)
+    return fault
+
+
 def inject_fault(cluster: LocalCluster, kind: str) -> Fault:
     if kind == "crash":
         return crash_node(cluster)
+    if kind == "throttle":
+        return throttle_node(cluster)
     if kind == "handover":
         address = cluster.wait_for_primary()["address"]
         fault = Fault(time.time())
@@ -55,7 +70,7 @@ def inject_fault(cluster: LocalCluster, kind: str) -> Fault:
     elif kind == "delay":
         cluster.run_local("delay", NODE, "--delay-ms", 20)
     elif kind != "none":
-        raise RuntimeError(f"fault={kind} is not crash, silence, handover, delay or none")
+        raise RuntimeError(f"fault={kind} is not crash, silence, handover, delay, throttle or none")
     return Fault(time.time())
 
 

@@ -25,9 +25,13 @@ def sample_threads(pids_by_role: dict[str, list[int]]) -> ThreadSample:
     seconds_by_thread = {}
     for role, pids in pids_by_role.items():
         for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()):
-            name, _, fields = (task / "stat").read_text().partition("(")[2].rpartition(")")
+            try:
+                stat, schedstat = ((task / name).read_text() for name in ("stat", "schedstat"))
+            except (FileNotFoundError, ProcessLookupError):
+                continue  # The thread has ended.
+            name, _, fields = stat.partition("(")[2].rpartition(")")
             seconds = [int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in fields.split()[11:13]]
-            seconds.append(int((task / "schedstat").read_text().split()[1]) / 1e9)
+            seconds.append(int(schedstat.split()[1]) / 1e9)
             seconds_by_thread[f"{role}/{name.rstrip('-0123456789')}", task.name] = seconds
     return ThreadSample(time.monotonic(), seconds_by_thread)
 

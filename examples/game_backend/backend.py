@@ -1,42 +1,26 @@
 """Implements a game backend on KeelKV: sessions, match settlement, trades, a leaderboard and
 seasons.
 
-A transaction covers one hash slot, so all keys of a player share the hash tag {PLAYER}. Work that
-spans players follows one pattern:
-
-1. Commit the decision as one record, which also joins a set of pending work.
-2. Apply it to each player with a script that leaves a receipt, so repeating it changes nothing.
-3. Remove it from the pending set.
-
-Every step is idempotent, so the client may resend it, and `resume_pending_work` finishes whatever a
-crashed backend left. No step is lost once it is acknowledged.
+On an endpoint, a script is atomic whatever slots its keys have. So a settlement and a trade are one
+script each, and a crashed backend leaves nothing to finish. Each leaves a receipt, so the client
+may resend it. All keys of a player share the hash tag {PLAYER}, by which a repair selects them.
 """
 
 import json
 import secrets
-import zlib
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from typing import Any
 
 SESSION_TTL_S = 30 * 60
-# Receipts must outlive the last retry of the work that they belong to.
+# Receipts must outlive the last retry of the request that they belong to.
 RECEIPT_TTL_S = 30 * 24 * 3600
-# Records and their pending sets are spread over this many hash slots.
-BUCKET_COUNT = 64
 LEADERBOARD_KEY = "leaderboard"
-# The hash tag puts these keys in the slot of the leaderboard.
+# Every settlement uses these keys. The hash tag puts them on one shard, so it locks none of them.
 ENDED_SEASONS_KEY = f"{{{LEADERBOARD_KEY}}}ended_seasons"
-# This numbers the reads of ratings. It is not in a player's slot, which a restore can set back.
-READ_COUNT_KEY = f"{{{LEADERBOARD_KEY}}}read_count"
-# This hash has the number of each read that is not published yet. A whole restore sets it back.
-OPEN_READS_KEY = f"{{{LEADERBOARD_KEY}}}open_reads"
-OPEN_READ_TTL_S = 3600
 LEADERBOARD_KEYS = [
     LEADERBOARD_KEY,
     ENDED_SEASONS_KEY,
-    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved", "reads")),
-    READ_COUNT_KEY,
-    OPEN_READS_KEY,
+    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved")),
 ]
 # One script halves this many ratings.
 PAGE_ROW_COUNT = 500
@@ -47,90 +31,110 @@ MAX_RATING = 2**21 - 1
 # Lua adds doubles, which is exact up to twice this.
 MAX_QUANTITY = 2**52
 
-# KEYS: record, pending set. ARGV: work ID, record. The first record of an ID wins.
-BEGIN_WORK_SCRIPT = """
-if redis.call('SET', KEYS[1], ARGV[2], 'NX') then redis.call('SADD', KEYS[2], ARGV[1]) end
-return redis.call('GET', KEYS[1])
-"""
-
-# KEYS: inventory, receipt, and a hash with the time of the last rating change.
-# ARGV: receipt TTL, "refuse" or "clamp", the time or "", then pairs of field and change.
-# If a quantity would leave its range, "refuse" changes nothing, and "clamp" stops at the limit. A
-# repeat gets the same answer. A script that fails keeps its earlier writes, so this one computes
-# every quantity before its first write.
-CHANGE_INVENTORY_SCRIPT = f"""
-local receipt = redis.call('GET', KEYS[2])
-if receipt then return receipt end
-receipt = 'applied'
-local quantities = {{}}
-for index = 4, #ARGV, 2 do
-  local field = ARGV[index]
-  local sum = (redis.call('HGET', KEYS[1], field) or 0) + ARGV[index + 1]
+# A script that fails keeps its earlier writes, so these stage every quantity before the first one.
+# `stage_change` stops at the limits of a quantity, and returns whether the whole change fits.
+INVENTORY_PROLOGUE = f"""
+local staged = {{}}
+local function get_quantity(inventory, field)
+  return staged[inventory] and staged[inventory][field] or redis.call('HGET', inventory, field)
+end
+local function stage_change(inventory, field, change)
+  local sum = (get_quantity(inventory, field) or 0) + change
   local limit = field == 'rating' and {MAX_RATING} or {MAX_QUANTITY}
-  quantities[field] = math.max(0, math.min(sum, limit))
-  if quantities[field] ~= sum and ARGV[2] == 'refuse' then receipt = 'refused' end
+  staged[inventory] = staged[inventory] or {{}}
+  staged[inventory][field] = math.max(0, math.min(sum, limit))
+  return staged[inventory][field] == sum
 end
-redis.call('SET', KEYS[2], receipt, 'EX', ARGV[1])
-if receipt == 'applied' then
-  local rating = quantities.rating
-  if rating and rating ~= tonumber(redis.call('HGET', KEYS[1], 'rating')) then
-    redis.call('HSET', KEYS[3], 'time', ARGV[3])
-  end
-  for field, quantity in pairs(quantities) do
-    redis.call('HSET', KEYS[1], field, string.format('%d', quantity))
+local function write_changes()
+  for inventory, quantities in pairs(staged) do
+    for field, quantity in pairs(quantities) do
+      redis.call('HSET', inventory, field, string.format('%d', quantity))
+    end
   end
 end
-return receipt
+local function write_receipt(receipt, is_applied)
+  local result = is_applied and 'applied' or 'refused'
+  redis.call('SET', receipt, result, 'NX', 'EX', {RECEIPT_TTL_S})
+  return result
+end
 """
 
-# KEYS: inventory, last rating change. Returns the rating, and its time or "".
-READ_RATING_SCRIPT = """
-return {redis.call('HGET', KEYS[1], 'rating') or 0, redis.call('HGET', KEYS[2], 'time') or ''}
+# KEYS: receipt, inventory. ARGV: the changes by field, as JSON. A repeat gets the same answer.
+CHANGE_INVENTORY_SCRIPT = f"""{INVENTORY_PROLOGUE}
+local result = redis.call('GET', KEYS[1])
+if result then return result end
+for field, change in pairs(cjson.decode(ARGV[1])) do
+  if not stage_change(KEYS[2], field, change) then return write_receipt(KEYS[1], false) end
+end
+write_changes()
+return write_receipt(KEYS[1], true)
 """
 
-# KEYS: inventory, the player's count of seasons carried over. ARGV: season index, reduction.
-CARRY_RATING_SCRIPT = """
-if (redis.call('GET', KEYS[2]) or '0') ~= ARGV[1] then return end
-local rating = redis.call('HGET', KEYS[1], 'rating')
-if rating then redis.call('HSET', KEYS[1], 'rating', math.max(0, rating - ARGV[2])) end
-redis.call('INCR', KEYS[2])
+# KEYS: receipt, the seller's inventory, the buyer's. ARGV: item, price.
+TRADE_SCRIPT = f"""{INVENTORY_PROLOGUE}
+local receipt, seller, buyer = unpack(KEYS)
+local item, price = ARGV[1], tonumber(ARGV[2])
+local result = redis.call('GET', receipt)
+if result then return result end
+local is_paid = stage_change(seller, item, -1) and stage_change(buyer, 'gold', -price) and
+  stage_change(buyer, item, 1) and stage_change(seller, 'gold', price)
+if is_paid then write_changes() end
+return write_receipt(receipt, is_paid)
 """
 
 # The following scripts take LEADERBOARD_KEYS first.
 LEADERBOARD_PROLOGUE = f"""
-local live, ended_seasons, ending_season, frozen, halved, reads, read_count, open_reads =
-  unpack(KEYS)
+local live, ended_seasons, ending_season, frozen, halved = unpack(KEYS, 1, {len(LEADERBOARD_KEYS)})
 local function get_rating(score) return math.floor((score or 0) / {TIME_RANGE}) end
 local function make_score(rating, score)
   return string.format('%d', rating * {TIME_RANGE} + score % {TIME_RANGE})
 end
 """
 
-# ARGV: a random read ID.
-BEGIN_READ_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
-local number = redis.call('INCR', read_count)
-redis.call('HSETEX', open_reads, 'EX', {OPEN_READ_TTL_S}, 'FIELDS', 1, ARGV[1], number)
-"""
-
-# ARGV: player, score, count of the seasons that the rating has been carried over, read ID.
-# Returns 0 if another season has ended since, or a whole restore has undone the read's beginning.
-# A delayed backend's earlier read changes nothing.
-# While a season ends, the next leaderboard gets the change too.
-PUBLISH_RATING_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
-local player, score = ARGV[1], ARGV[2]
-local number = redis.call('HGET', open_reads, ARGV[4])
-redis.call('HDEL', open_reads, ARGV[4])
-if not number or redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
-if tonumber(redis.call('HGET', reads, player) or 0) > tonumber(number) then return 1 end
-redis.call('HSET', reads, player, number)
-local old_score = redis.call('ZSCORE', live, player)
-if old_score and get_rating(old_score) == get_rating(score) then return 1 end
-redis.call('ZADD', live, score, player)
-if redis.call('EXISTS', ending_season) == 1 then
-  local reduction = math.ceil(get_rating(redis.call('ZSCORE', frozen, player)) / 2)
-  redis.call('ZADD', halved, make_score(math.max(0, get_rating(score) - reduction), score), player)
+# Further KEYS, for each player: inventory, count of the seasons carried over, receipt.
+# ARGV: the inverted time, and a JSON list of each player's name and changes.
+# The final standings of a season have the leaderboard's hash tag, and so need no declaration.
+# While a season ends, the next leaderboard gets the ratings too.
+SETTLE_SCRIPT = f"""{INVENTORY_PROLOGUE}{LEADERBOARD_PROLOGUE}
+local function get_reduction(standings, player)
+  return math.ceil(get_rating(redis.call('ZSCORE', standings, player)) / 2)
 end
-return 1
+local function get_player_keys(index)
+  local last = {len(LEADERBOARD_KEYS)} + 3 * index
+  return unpack(KEYS, last - 2, last)
+end
+local seasons, rewards = redis.call('LRANGE', ended_seasons, 0, -1), cjson.decode(ARGV[2])
+local ratings = {{}}
+
+for index, reward in ipairs(rewards) do
+  local player, changes = unpack(reward)
+  local inventory, season_count, receipt = get_player_keys(index)
+  for season = (redis.call('GET', season_count) or 0) + 1, #seasons do
+    local final = '{{' .. live .. '}}season:' .. seasons[season] .. ':final'
+    local reduction = get_reduction(final, player)
+    if reduction > 0 then stage_change(inventory, 'rating', -reduction) end
+  end
+  if redis.call('EXISTS', receipt) == 0 then
+    for field, change in pairs(changes) do stage_change(inventory, field, change) end
+  end
+  ratings[index] = (get_quantity(inventory, 'rating') or 0) + 0
+end
+
+write_changes()
+for index, reward in ipairs(rewards) do
+  local player, rating = reward[1], ratings[index]
+  local _, season_count, receipt = get_player_keys(index)
+  write_receipt(receipt, true)
+  if #seasons > 0 then redis.call('SET', season_count, #seasons) end
+  local old_score = redis.call('ZSCORE', live, player)
+  if not old_score or get_rating(old_score) ~= rating then
+    redis.call('ZADD', live, make_score(rating, ARGV[1]), player)
+    if redis.call('EXISTS', ending_season) == 1 then
+      local next_rating = math.max(0, rating - get_reduction(frozen, player))
+      redis.call('ZADD', halved, make_score(next_rating, ARGV[1]), player)
+    end
+  end
+end
 """
 
 # ARGV: season. Returns the season that is ending, or nil if the given one has ended.
@@ -213,8 +217,8 @@ def get_player_key(kind: str, player: str) -> str:
     return f"{kind}:{{{player}}}"
 
 
-def get_bucket_tag(work_id: str) -> str:
-    return f"{{work{zlib.crc32(work_id.encode()) % BUCKET_COUNT}}}"
+def get_receipt_key(player: str, receipt_id: str) -> str:
+    return f"{get_player_key('receipt', player)}:{receipt_id}"
 
 
 def get_season_key(season: int, name: str) -> str:
@@ -223,7 +227,7 @@ def get_season_key(season: int, name: str) -> str:
 
 
 class GameBackend:
-    """`cluster` is a redis.RedisCluster with decode_responses=True."""
+    """`cluster` is a redis.Redis for a standalone endpoint, with decode_responses=True."""
 
     def __init__(self, cluster: Any) -> None:
         self._cluster = cluster
@@ -248,124 +252,39 @@ class GameBackend:
 
     def change_inventory(self, player: str, receipt_id: str, changes: dict[str, int]) -> bool:
         """Applies `changes` once per `receipt_id`. Returns False if the player has too little."""
-        return self._run_inventory_script(player, receipt_id, "refuse", changes) == "applied"
-
-    def reward_player(
-        self, player: str, receipt_id: str, changes: dict[str, int], time_unix_s: int | None = None
-    ) -> None:
-        """Applies `changes` once per `receipt_id`. A loss stops at zero, so this cannot fail."""
-        self._run_inventory_script(player, receipt_id, "clamp", changes, time_unix_s)
-
-    def _run_inventory_script(
-        self,
-        player: str,
-        receipt_id: str,
-        mode: str,
-        changes: dict[str, int],
-        time_unix_s: int | None = None,
-    ) -> str:
         check_changes(changes)
-        keys = [
-            get_player_key("inventory", player),
-            f"{get_player_key('receipt', player)}:{receipt_id}",
-            get_player_key("rating_change", player),
-        ]
-        arguments = [RECEIPT_TTL_S, mode, "" if time_unix_s is None else time_unix_s]
-        arguments += [part for pair in changes.items() for part in pair]
-        return str(self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 3, *keys, *arguments))
+        keys = [get_receipt_key(player, receipt_id), get_player_key("inventory", player)]
+        result: str = self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 2, *keys, json.dumps(changes))
+        return result == "applied"
 
-    # Work that spans players. It is checked before it is committed, because it must then finish.
+    # Requests that span players. Resend one with the same ID if its reply is lost.
 
     def settle_match(self, match_id: str, match: Match) -> None:
-        check_integer("end_unix_s", match.end_unix_s, 0, TIME_RANGE - 1)
-        for player, reward in match.rewards.items():
-            check_player(player)
-            check_changes(reward)
-        work_id = f"match:{match_id}"
-        self._run_work(work_id, self._begin_work(work_id, match))
+        """Pays all rewards and ranks the players at once. A loss stops at zero."""
+        self._pay_rewards(f"match:{match_id}", match)
 
     def execute_trade(self, trade_id: str, trade: Trade) -> bool:
         """Returns False, with both inventories as before, if either side cannot pay."""
-        check_player(trade.seller)
-        check_player(trade.buyer)
         check_text("item", trade.item)
         if trade.item == "rating":
             raise ValueError(f"item is {trade.item!r}, not the name of an item")
         check_integer("price", trade.price, 0, MAX_QUANTITY)
-        work_id = f"trade:{trade_id}"
-        return self._run_work(work_id, self._begin_work(work_id, trade))
+        keys = [get_receipt_key(trade.buyer, f"trade:{trade_id}:pay")]
+        keys += [get_player_key("inventory", player) for player in (trade.seller, trade.buyer)]
+        result: str = self._cluster.eval(TRADE_SCRIPT, 3, *keys, trade.item, trade.price)
+        return result == "applied"
 
-    def resume_pending_work(self) -> None:
-        """Run this periodically. It is safe beside other backends that do the same work.
-
-        Work that fails stays pending. Its errors are raised after all other work has run.
-        """
-        errors = []
-        for bucket in range(BUCKET_COUNT):
-            tag = f"{{work{bucket}}}"
-            for work_id in self._cluster.smembers(f"pending:{tag}"):
-                try:
-                    self._run_work(work_id, self._cluster.get(f"{tag}{work_id}"))
-                except Exception as error:
-                    error.add_note(f"work ID: {work_id}")
-                    errors.append(error)
-        if errors:
-            raise ExceptionGroup("some pending work failed", errors)
-
-    def _begin_work(self, work_id: str, work: Match | Trade) -> str:
-        tag = get_bucket_tag(work_id)
-        keys = [f"{tag}{work_id}", f"pending:{tag}"]
-        return str(
-            self._cluster.eval(BEGIN_WORK_SCRIPT, 2, *keys, work_id, json.dumps(asdict(work)))
-        )
-
-    def _run_work(self, work_id: str, record: str) -> bool:
-        is_applied = True
-        if work_id.startswith("match:"):
-            self._apply_match(work_id, Match(**json.loads(record)))
-        else:
-            is_applied = self._apply_trade(work_id, Trade(**json.loads(record)))
-        self._cluster.srem(f"pending:{get_bucket_tag(work_id)}", work_id)
-        return is_applied
-
-    def _apply_match(self, work_id: str, match: Match) -> None:
+    def _pay_rewards(self, receipt_id: str, match: Match) -> None:
+        check_integer("end_unix_s", match.end_unix_s, 0, TIME_RANGE - 1)
+        keys = list(LEADERBOARD_KEYS)
         for player, reward in match.rewards.items():
-            self._apply_ended_seasons(player)
-            self.reward_player(player, work_id, reward, match.end_unix_s)
-            self._publish_rating(player, match.end_unix_s)
-
-    def _apply_trade(self, work_id: str, trade: Trade) -> bool:
-        # Take from both sides before giving to either, so that nothing is ever duplicated.
-        if not self.change_inventory(trade.seller, f"{work_id}:offer", {trade.item: -1}):
-            return False
-        if not self.change_inventory(trade.buyer, f"{work_id}:pay", {"gold": -trade.price}):
-            self.reward_player(trade.seller, f"{work_id}:return", {trade.item: 1})
-            return False
-        self.reward_player(trade.buyer, f"{work_id}:receive", {trade.item: 1})
-        self.reward_player(trade.seller, f"{work_id}:collect", {"gold": trade.price})
-        return True
+            check_changes(reward)
+            keys += [get_player_key(kind, player) for kind in ("inventory", "seasons")]
+            keys.append(get_receipt_key(player, receipt_id))
+        arguments = [TIME_RANGE - 1 - match.end_unix_s, json.dumps(list(match.rewards.items()))]
+        self._cluster.eval(SETTLE_SCRIPT, len(keys), *keys, *arguments)
 
     # The leaderboard.
-
-    def _publish_rating(self, player: str, default_time_unix_s: int) -> None:
-        """Copies the rating to the leaderboard, again if a season has ended meanwhile."""
-        keys = [get_player_key(kind, player) for kind in ("inventory", "rating_change")]
-        while True:
-            season_count = self._apply_ended_seasons(player)
-            # A whole restore that keeps `read_id` also keeps the rating that was read before it.
-            earlier_rating, _ = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
-            # Every change of the rating is followed by a read with a higher number.
-            read_id = secrets.token_urlsafe()
-            self._run_leaderboard_script(BEGIN_READ_SCRIPT, read_id)
-            rating, stored_time = self._cluster.eval(READ_RATING_SCRIPT, 2, *keys)
-            if rating != earlier_rating:
-                continue
-            time_unix_s = int(stored_time or default_time_unix_s)
-            score = int(rating) * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
-            if self._run_leaderboard_script(
-                PUBLISH_RATING_SCRIPT, player, score, season_count, read_id
-            ):
-                return
 
     def _run_leaderboard_script(self, script: str, *arguments: object) -> Any:
         return self._cluster.eval(script, len(LEADERBOARD_KEYS), *LEADERBOARD_KEYS, *arguments)
@@ -407,7 +326,7 @@ class GameBackend:
         """Call this at the first login after `end_season`, to halve the inventory's rating too."""
         if self._cluster.lpos(ENDED_SEASONS_KEY, ended_season) is None:
             raise ValueError(f"season {ended_season} has not ended")
-        self._publish_rating(player, time_unix_s)
+        self._pay_rewards(f"season:{ended_season}", Match(time_unix_s, {player: {}}))
 
     def migrate_seasons(self, ended_seasons: list[int]) -> None:
         """Records `ended_seasons`, which the example of 0.3.0 has ended. Repeat it if it fails.
@@ -432,21 +351,8 @@ class GameBackend:
             if (
                 rating == score // TIME_RANGE
                 or final_score != 2 * score
-                or self._cluster.exists(f"{get_player_key('receipt', player)}:season:{season}")
+                or self._cluster.exists(get_receipt_key(player, f"season:{season}"))
             ):
                 return index + 1
             score = final_score
         return 0
-
-    def _apply_ended_seasons(self, player: str) -> int:
-        """Reduces the inventory's rating once for each ended season. Returns their count."""
-        keys = [get_player_key(kind, player) for kind in ("inventory", "seasons")]
-        first_index = int(self._cluster.get(keys[1]) or 0)
-        seasons = self._cluster.lrange(ENDED_SEASONS_KEY, first_index, -1)
-        for index, season in enumerate(seasons, first_index):
-            score = self._cluster.zscore(get_season_key(season, "final"), player)
-            final_rating = int(score or 0) // TIME_RANGE
-            self._cluster.eval(
-                CARRY_RATING_SCRIPT, 2, *keys, index, final_rating - final_rating // 2
-            )
-        return first_index + len(seasons)

@@ -1,18 +1,17 @@
-"""Plays two matches and a trade. Running it again changes nothing, as every step is idempotent."""
+"""Plays two matches and a trade. Running it again changes nothing, as each is idempotent."""
 
 import argparse
 
 from backend import GameBackend, Match, Trade
-from redis import RedisCluster
+from redis import Redis
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("address", metavar="HOST:PORT")
+    parser.add_argument("address", metavar="HOST:PORT", help="a standalone endpoint")
     backend = GameBackend(
-        RedisCluster.from_url(f"redis://{parser.parse_args().address}", decode_responses=True)
+        Redis.from_url(f"redis://{parser.parse_args().address}", decode_responses=True)
     )
-    backend.resume_pending_work()
     print("logged in:", backend.refresh_session(backend.create_session("ada")))
 
     first_rewards = {"bob": {"rating": 30, "sword": 1}, "cyd": {"rating": 10, "gold": 20}}

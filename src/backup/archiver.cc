@@ -115,11 +115,12 @@ void Archiver::renew_trim_hold() {
   std::set<io::PeerAddress> nodes = holding_nodes_;
   nodes.insert(discovered_nodes_.begin(), discovered_nodes_.end());
   lock.unlock();
-  const Result<LogExtents> extents = query_system_log(log_nodes_, nodes, cluster_id, hold);
-  if (!extents || !follow_system_log(*extents, renewal_map_) ||
-      renewal_map_.map.cluster.id != cluster_id) {
-    return;
-  }
+  const Result<LogExtents> extents =
+      query_system_log(log_nodes_, nodes, cluster_id, restrict_hold(hold));
+  const bool is_same_cluster = extents && follow_system_log(*extents, renewal_map_) &&
+                               renewal_map_.map.cluster.id == cluster_id;
+  may_create_hold_ = is_same_cluster && !extents->members.empty();
+  if (!is_same_cluster) return;
   std::set<io::PeerAddress> new_nodes = list_mapped_log_nodes(renewal_map_.map);
   lock.lock();
   discovered_nodes_ = new_nodes;
@@ -134,6 +135,14 @@ std::optional<log::HoldTrimming> Archiver::update_trim_hold() {
   holding_nodes_ = list_log_nodes();
   held_cluster_id_ = durable_catalog_.cluster_id;
   if (hold) trim_hold_ = hold;
+  return hold;
+}
+
+// The log nodes of a new cluster accept any archive's hold until they have learned their cluster
+// ID.
+std::optional<log::HoldTrimming> Archiver::restrict_hold(
+    std::optional<log::HoldTrimming> hold) const {
+  if (hold && !may_create_hold_) hold->archive_location.clear();
   return hold;
 }
 
@@ -175,8 +184,10 @@ Status Archiver::archive_cluster() {
     const std::lock_guard lock(hold_mutex_);
     nodes.insert(discovered_nodes_.begin(), discovered_nodes_.end());
   }
-  Result<ClusterExtents> extents = query_extents(log_nodes_, nodes, hold, catalog_.cluster_id);
+  Result<ClusterExtents> extents =
+      query_extents(log_nodes_, nodes, restrict_hold(hold), catalog_.cluster_id);
   if (!extents) {
+    may_create_hold_ = false;
     follow_log_nodes(/*reloads_configuration=*/true);
     return std::unexpected(extents.error());
   }
@@ -184,10 +195,12 @@ Status Archiver::archive_cluster() {
   round_time_ = cluster.start_time;
   if (catalog_.writer_id == 0) limit_version1_times(catalog_, cluster.start_time);
   if (Status status = follow_cluster_map(cluster); !status) {
+    may_create_hold_ = false;
     if (status.error().code == ErrorCode::kUnavailable)
       follow_log_nodes(/*reloads_configuration=*/true);
     return status;
   }
+  may_create_hold_ = !cluster.logs[kSystemShardId].members.empty();
   Status status = archive_shards(cluster);
   apply_retention(cluster.start_time);
   return status;
@@ -400,6 +413,7 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   const bool was_unfinalized = is_unfinalized();
   Status log_status = follow_system_log(extents, round_map_);
   cluster.may_run_previous_release = was_unfinalized || is_unfinalized();
+  cluster.was_upgraded = map_.settings.contains(control::kPreviousVersionKey);
   if (!map_.is_initialized()) return log_status;
   if (catalog_.cluster_id.empty()) KEELKV_RETURN_IF_ERROR(begin_archive(cluster.end_time));
   if (catalog_.cluster_id != map_.cluster.id) {

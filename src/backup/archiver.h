@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -77,6 +78,7 @@ class Archiver {
   Status archive_cluster();
   void follow_log_nodes(bool reloads_configuration = false);
   std::optional<log::HoldTrimming> update_trim_hold();
+  std::optional<log::HoldTrimming> restrict_hold(std::optional<log::HoldTrimming> hold) const;
   void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
   bool requests_archive_hold(const Catalog& catalog) const;
@@ -114,6 +116,8 @@ class Archiver {
   std::string held_cluster_id_;
   std::set<io::PeerAddress> holding_nodes_;
   std::set<io::PeerAddress> discovered_nodes_;
+  // This is false if the last query did not find the archive's cluster, which may have been erased.
+  std::atomic<bool> may_create_hold_ = true;
   FollowedMap renewal_map_;  // Only renew_trim_hold() uses it.
   UnixMilliseconds round_time_ = 0;
 

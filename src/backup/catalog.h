@@ -82,6 +82,7 @@ struct ShardArchive {
   std::vector<log::LateEntries> late_entries = {};
   // A primary of release 0.4, which marks no takeover, may have written the log up to this LSN.
   Lsn last_unmarked_lsn = 0;
+  bool has_observed_upgrade = false;  // A round has set that LSN after the finalization.
 
   bool exists_at(UnixMilliseconds time) const {
     return time > creation_time && (!removal_time || time < *removal_time);

@@ -1,6 +1,7 @@
 #include "backup/change_decoder.h"
 
 #include "backup/effect_description.h"
+#include "backup/transaction_step.h"
 
 namespace keelkv::backup {
 namespace {
@@ -9,9 +10,12 @@ constexpr std::size_t kMaxDescribedEffectCount = 8;
 
 }  // namespace
 
-Result<std::vector<std::string>> ChangeDecoder::decode_record(std::string_view record) {
+Result<std::vector<std::string>> ChangeDecoder::decode_record(std::string_view record,
+                                                              UnixMilliseconds& time) {
   using Origin = shard::ChangeReader::Origin;
-  const auto add_change = [this](const store::KeyedEffect& change, Origin origin) {
+  has_released_unknown_lock_ = false;
+  const auto add_change = [&](const store::KeyedEffect& change, Origin origin) {
+    track_lock(change, time);
     origin == Origin::kRecord ? add_record_effect(change) : add_fragment_effect(change);
   };
   const auto select_locked_keys = [this](const shard::ForkKeys& keys) {
@@ -29,6 +33,18 @@ Result<std::vector<std::string>> ChangeDecoder::decode_record(std::string_view r
 bool ChangeDecoder::is_selected(store::TableId table, std::string_view name) const {
   return selector_ && table < kSlotCount && reader_.get_served_slots()[table] &&
          selector_->get_slots()[table] && selector_->matches_key(name);
+}
+
+void ChangeDecoder::track_lock(const store::KeyedEffect& change, UnixMilliseconds& time) {
+  const std::optional<TransactionStep> step = find_transaction_step(change);
+  if (!step || step->kind == TransactionStep::Kind::kDecision) return;
+  if (step->kind == TransactionStep::Kind::kLock) {
+    times_by_lock_name_[std::string(change.name)] = time;
+  } else if (const auto lock = times_by_lock_name_.extract(std::string(change.name))) {
+    time = lock.mapped();
+  } else {
+    has_released_unknown_lock_ = true;
+  }
 }
 
 void ChangeDecoder::add_record_effect(const store::KeyedEffect& change) {
@@ -84,6 +100,8 @@ void ChangeDecoder::add_flush(const store::effect::ClearTables& flush) {
 void ChangeDecoder::finish_key_changes() {
   for (const auto& [name, change] : key_changes_) {
     descriptions_.push_back(fmt::format("{:?} {}", name, change.description));
+    if (has_released_unknown_lock_)
+      descriptions_.back() += " (committed earlier, by a transaction across shards)";
     if (change.effect_count <= kMaxDescribedEffectCount) continue;
     descriptions_.back() +=
         fmt::format(", and {} more", change.effect_count - kMaxDescribedEffectCount);

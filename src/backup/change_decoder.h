@@ -26,8 +26,10 @@ class ChangeDecoder {
         report_token_(std::move(report_token)),
         reader_(served_slots) {}
 
-  // Returns a description of each flush and of each key that `record` changes.
-  Result<std::vector<std::string>> decode_record(std::string_view record);
+  // Returns a description of each flush and of each key that `record` changes. `time` is that of
+  // the record. If the record releases a lock, `time` becomes that of the lock, because a restore
+  // includes the change from the commit on, which lies between the two.
+  Result<std::vector<std::string>> decode_record(std::string_view record, UnixMilliseconds& time);
 
  private:
   struct KeyChange {
@@ -36,6 +38,7 @@ class ChangeDecoder {
   };
 
   bool is_selected(store::TableId table, std::string_view name) const;
+  void track_lock(const store::KeyedEffect& change, UnixMilliseconds& time);
   void add_record_effect(const store::KeyedEffect& change);
   void add_fragment_effect(const store::KeyedEffect& change);
   void add_effect(std::string_view name, std::string_view description);
@@ -48,6 +51,8 @@ class ChangeDecoder {
   shard::ChangeReader reader_;
   std::vector<std::string> descriptions_;
   std::map<std::string, KeyChange> key_changes_;
+  std::map<std::string, UnixMilliseconds> times_by_lock_name_;
+  bool has_released_unknown_lock_ = false;
   // These are the selected keys that the open group has locked.
   std::set<std::string, std::less<>> unreported_locked_keys_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/injection.h"
+#include "log/protocol/entry_time.h"
 
 namespace keelkv::backup {
 
@@ -31,6 +32,12 @@ void CutFinder::add_disputed_entry(Lsn last_lsn, UnixMilliseconds min_time) {
   if (min_time >= time_ && !lsn_before_late_disputed_entry_)
     lsn_before_late_disputed_entry_ = last_lsn_;
   last_lsn_ = last_lsn;
+}
+
+void CutFinder::add_entry(const log::EntryView& entry, TimeRange window) {
+  if (log::is_time_disputed(entry))
+    return add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
+  add_entry(entry.get_last_lsn(), entry.header.timestamp, window);
 }
 
 bool CutFinder::discard_later_groups(std::int64_t bucket, UnixMilliseconds earliest_time) {

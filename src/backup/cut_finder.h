@@ -34,6 +34,8 @@ class CutFinder {
   void add_entry(Lsn last_lsn, UnixMilliseconds timestamp, TimeRange window);
   // Works like add_entry(), for an entry that was written at `min_time` or at any later time.
   void add_disputed_entry(Lsn last_lsn, UnixMilliseconds min_time);
+  // Calls the one of those that suits `entry`.
+  void add_entry(const log::EntryView& entry, TimeRange window);
 
   Cut get_cut() const;
 

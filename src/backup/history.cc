@@ -101,7 +101,8 @@ class HistoryReader {
 
   Status add_changes(ShardId shard, UnixMilliseconds time, ChangeDecoder& decoder,
                      std::string_view record) {
-    KEELKV_ASSIGN_OR_RETURN(std::vector<std::string> descriptions, decoder.decode_record(record));
+    KEELKV_ASSIGN_OR_RETURN(std::vector<std::string> descriptions,
+                            decoder.decode_record(record, time));
     if (!options_.times.contains(time)) return {};
     for (std::string& description : descriptions) {
       changes_.push_back({time, shard, std::move(description)});

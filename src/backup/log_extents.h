@@ -37,6 +37,7 @@ struct ClusterExtents {
   UnixMilliseconds start_time = 0;
   UnixMilliseconds end_time = 0;
   bool may_run_previous_release = false;  // The archiver sets this from the cluster version.
+  bool was_upgraded = false;              // An earlier release may have written a part of the logs.
 };
 
 // Asks `addresses` in parallel, and passes `hold` to each. Leaves out the nodes that do not answer,

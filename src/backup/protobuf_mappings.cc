@@ -18,7 +18,8 @@ KEELKV_MAP_STRUCT(backup::ShardDamage, ArchiveCatalog::Damage, entries, snapshot
 KEELKV_MAP_STRUCT(backup::TimeRange, ArchiveCatalog::TimeRange, earliest, latest);
 KEELKV_MAP_STRUCT(backup::ShardArchive, ArchiveCatalog::Shard, spans, snapshots, initial_slots,
                   creation_time, removal_time, pruned_lsn, damage, loading_slots, load_periods,
-                  holder_wait_start, lists_late_entries, late_entries, last_unmarked_lsn);
+                  holder_wait_start, lists_late_entries, late_entries, last_unmarked_lsn,
+                  has_observed_upgrade);
 KEELKV_MAP_PAIR(ShardId, backup::ShardArchive, ArchiveCatalog::ShardEntry, id, shard);
 KEELKV_MAP_STRUCT(backup::SharedStateEdit, ArchiveCatalog::SharedStateEdit, is_user, name, value);
 KEELKV_MAP_STRUCT(backup::SharedStateChange, ArchiveCatalog::SharedStateChange, earliest, latest,

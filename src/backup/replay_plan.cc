@@ -181,22 +181,17 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, ReplayPlan& p
   CutFinder finder(time, min_lsn, base_time);
   SuspensionFinder suspension_finder(catalog.shards.at(plan.shard), time);
   std::optional<Lsn> first_unverified_lsn;
-  KEELKV_RETURN_IF_ERROR(visit_entries(
-      archive, plan.shard, plan.objects, min_lsn, max_lsn,
-      [&](const log::EntryView& entry, const LogObject& object) {
-        suspension_finder.add_entry(entry);
-        if (!first_unverified_lsn && (!object.window || object.has_valid_window()) &&
-            object.get_window(catalog).latest > time + kClockToleranceMs &&
-            has_write_of_version_2(entry))
-          first_unverified_lsn = entry.header.first_lsn;
-        if (log::is_time_disputed(entry)) {
-          finder.add_disputed_entry(entry.get_last_lsn(), log::get_entry_time(entry.header));
-        } else {
-          finder.add_entry(entry.get_last_lsn(), entry.header.timestamp,
-                           object.get_window(catalog));
-        }
-        return Status();
-      }));
+  KEELKV_RETURN_IF_ERROR(
+      visit_entries(archive, plan.shard, plan.objects, min_lsn, max_lsn,
+                    [&](const log::EntryView& entry, const LogObject& object) {
+                      suspension_finder.add_entry(entry);
+                      if (!first_unverified_lsn && (!object.window || object.has_valid_window()) &&
+                          object.get_window(catalog).latest > time + kClockToleranceMs &&
+                          has_write_of_version_2(entry))
+                        first_unverified_lsn = entry.header.first_lsn;
+                      finder.add_entry(entry, object.get_window(catalog));
+                      return Status();
+                    }));
   KEELKV_RETURN_IF_ERROR(add_later_entries(archive, plan, max_lsn, suspension_finder));
   // The primary of a removed shard has outlived its writes.
   if (!catalog.shards.at(plan.shard).removal_time) suspension_finder.distrust_last_writes();
@@ -234,14 +229,18 @@ Result<ReplayPlan> plan_replay(Archive& archive, const Catalog& catalog, ShardId
   }
   ReplayPlan plan{shard, state.initial_slots, *base};
   KEELKV_ASSIGN_OR_RETURN(plan.objects, archive.list_log_objects(shard));
-  KEELKV_ASSIGN_OR_RETURN(plan.cut_lsn, find_cut_lsn(archive, catalog, plan, time));
-  // Once the cut is an LSN, the choice of the snapshot depends on no timestamp.
-  for (const ReplayBase& candidate : bases) {
-    if (candidate.get_lsn() <= plan.cut_lsn) plan.base = candidate;
-  }
-  KEELKV_RETURN_IF_ERROR(
-      check_coverage(shard, find_coverage(plan.objects, plan.base.get_lsn(), plan.cut_lsn)));
+  KEELKV_ASSIGN_OR_RETURN(const Lsn cut_lsn, find_cut_lsn(archive, catalog, plan, time));
+  KEELKV_RETURN_IF_ERROR(set_cut(catalog, cut_lsn, plan));
   return plan;
+}
+
+// Once the cut is an LSN, the choice of the snapshot depends on no timestamp.
+Status set_cut(const Catalog& catalog, Lsn cut_lsn, ReplayPlan& plan) {
+  plan.cut_lsn = cut_lsn;
+  for (const ReplayBase& base : list_replay_bases(catalog.shards.at(plan.shard))) {
+    if (base.get_lsn() <= cut_lsn) plan.base = base;
+  }
+  return check_coverage(plan.shard, find_coverage(plan.objects, plan.base.get_lsn(), cut_lsn));
 }
 
 Status visit_entries(Archive& archive, ShardId shard, std::span<const LogObject> objects,

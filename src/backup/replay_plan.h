@@ -26,6 +26,9 @@ struct ReplayPlan {
 Result<ReplayPlan> plan_replay(Archive& archive, const Catalog& catalog, ShardId shard,
                                UnixMilliseconds time);
 
+// Sets `plan.cut_lsn`, and the newest base that reaches it.
+Status set_cut(const Catalog& catalog, Lsn cut_lsn, ReplayPlan& plan);
+
 using EntryVisitor = std::function<Status(const log::EntryView&, const LogObject&)>;
 
 // Visits the entries in (base_lsn, last_lsn], in order. `objects` is sorted by first_lsn.

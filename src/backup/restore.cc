@@ -3,6 +3,7 @@
 #include <mutex>
 #include <set>
 
+#include "backup/consistent_cut.h"
 #include "backup/shard_rebuild.h"
 #include "backup/timestamps.h"
 #include "backup/verifier.h"
@@ -11,6 +12,7 @@
 #include "base/parallel.h"
 #include "commands/incomplete_slot.h"
 #include "commands/scripting/stored_code.h"
+#include "server/cross_shard/decision_table.h"
 #include "store/migrating_slots.h"
 #include "transfer/cluster_importer.h"
 
@@ -18,6 +20,9 @@ namespace keelkv::backup {
 namespace {
 
 namespace scripting = commands::scripting;
+namespace cross_shard = server::cross_shard;
+
+using Decisions = std::map<store::AttemptId, cross_shard::Decision>;
 
 // The keys are the name and the SHA-1 of each version.
 using Libraries = std::map<std::pair<std::string, std::string>, scripting::ExportedLibrary>;
@@ -102,23 +107,81 @@ class Restore {
 
   Result<RestoreSummary> run() {
     KEELKV_RETURN_IF_ERROR(plan_shards());
+    for (const ReplayPlan& plan : plans_) summary_.cut_lsns[plan.shard] = plan.cut_lsn;
     if (options_.selector) restored_slots_ = ~options_.selector->get_slots();
     if (options_.only_plans) return summary_;
-    KEELKV_RETURN_IF_ERROR(
-        run_in_parallel(plans_.size(), options_.concurrent_shard_count,
-                        [this](std::size_t index) { return restore_served_slots(plans_[index]); }));
-    KEELKV_RETURN_IF_ERROR(restore_departing_slots());
-    KEELKV_RETURN_IF_ERROR(restore_arriving_slots());
-    if (!restored_slots_.all()) {
-      return make_error(ErrorCode::kNotFound, "no archived shard owns slot {} at {}",
-                        make_slot_ranges(~restored_slots_).front().first,
-                        format_timestamp(summary_.time));
-    }
+    KEELKV_RETURN_IF_ERROR(restore_slots());
+    if (options_.report_library) KEELKV_RETURN_IF_ERROR(visit_libraries(options_.report_library));
     if (!options_.selector && !options_.only_prepares_slots) KEELKV_RETURN_IF_ERROR(write_code());
     return summary_;
   }
 
  private:
+  Status restore_slots() {
+    KEELKV_RETURN_IF_ERROR(
+        run_in_parallel(plans_.size(), options_.concurrent_shard_count,
+                        [this](std::size_t index) { return restore_served_slots(plans_[index]); }));
+    KEELKV_RETURN_IF_ERROR(restore_departing_slots());
+    KEELKV_RETURN_IF_ERROR(restore_arriving_slots());
+    if (restored_slots_.all()) return {};
+    return make_error(ErrorCode::kNotFound, "no archived shard owns slot {} at {}",
+                      make_slot_ranges(~restored_slots_).front().first,
+                      format_timestamp(summary_.time));
+  }
+
+  // Passes over the same cuts without their keys. Only the owner of a slot has its decisions,
+  // because a partial import can be ahead of the source's cut.
+  Result<Decisions> read_decisions() {
+    Decisions decisions;
+    std::mutex decisions_mutex;
+    const auto add_decisions = [&](const SlotSet& slots, RebuiltShard& shard) {
+      const std::lock_guard lock(decisions_mutex);
+      return shard.read_database([&](store::Transaction& transaction) {
+        for (Slot slot = 0; slot < kSlotCount; ++slot) {
+          if (!slots[slot]) continue;
+          const cross_shard::DecisionTable table(transaction, slot);
+          for (const store::AttemptId& attempt : table.list_attempts(SIZE_MAX))
+            decisions[attempt] = table.find_decision(attempt).value();
+        }
+        return Status();
+      });
+    };
+    const RestoreOptions options{.concurrent_shard_count = options_.concurrent_shard_count,
+                                 .selector = KeySelector::make_for_slots(~SlotSet()),
+                                 .prepare_shard = add_decisions,
+                                 .only_prepares_slots = true};
+    Restore pass(archive_, options);
+    pass.only_reads_decisions_ = true;
+    pass.plans_ = plans_;
+    {
+      const std::lock_guard lock(mutex_);
+      pass.summary_.time = summary_.time;
+      pass.finished_move_ids_ = finished_move_ids_;
+    }
+    KEELKV_RETURN_IF_ERROR(pass.restore_slots());
+    return decisions;
+  }
+
+  // A part commits exactly if the cut of its home has the decision.
+  Result<std::optional<std::string>> resolve_lock(ShardId shard, const store::LockRecord& lock) {
+    if (only_reads_decisions_ || reach_injection_point("bug_restore_without_roll_forward"))
+      return std::nullopt;
+    std::call_once(decisions_flag_, [this] { decisions_ = read_decisions(); });
+    if (!decisions_) return std::unexpected(decisions_.error());
+    const auto decision = decisions_->find(lock.attempt);
+    if (decision == decisions_->end()) return std::nullopt;
+    for (const cross_shard::DecidedPart& part : decision->second.parts) {
+      if (part.slot == lock.slot && part.lock_position == shard::Cause{shard, lock.lsn})
+        return part.effects;
+    }
+    return std::nullopt;
+  }
+
+  Result<RebuiltShard> rebuild_shard(const ReplayPlan& plan, Lsn lsn) {
+    return RebuiltShard::rebuild_to(archive_, plan, lsn, make_key_filter(),
+                                    std::bind_front(&Restore::resolve_lock, this, plan.shard));
+  }
+
   Status plan_shards() {
     KEELKV_ASSIGN_OR_RETURN(const Catalog catalog, read_verified_catalog(archive_));
     KEELKV_ASSIGN_OR_RETURN(summary_.time, choose_time(catalog, options_.time));
@@ -127,6 +190,7 @@ class Restore {
     for (const auto& [id, shard] : catalog.shards) {
       if (shard.removal_time && *shard.removal_time <= summary_.time) {
         finished_move_ids_[id] = std::numeric_limits<shard::MoveId>::max();
+        summary_.cut_lsns[id] = std::numeric_limits<Lsn>::max();
       }
       if (!shard.exists_at(summary_.time)) continue;
       KEELKV_ASSIGN_OR_RETURN(plans_.emplace_back(),
@@ -147,7 +211,8 @@ class Restore {
                         "exclude them with --time {}, or include them with --allow-later-writes",
                         id, format_timestamp(summary_.time), format_timestamp(certain_time));
     }
-    return {};
+    return make_cuts_consistent(archive_, catalog, summary_.time,
+                                !options_.time || options_.allows_later_writes, plans_);
   }
 
   // Fails with kInvalidArgument if a migration was loading a selected slot. Writes nothing.
@@ -157,6 +222,7 @@ class Restore {
     options.allows_later_writes = options.only_prepares_slots = true;
     options.only_plans = false;
     options.prepare_shard = nullptr;
+    options.report_library = nullptr;
     return Restore(archive_, options).run();
   }
 
@@ -173,6 +239,8 @@ class Restore {
 
   // A single slot is kept whole, because its keys often depend on each other.
   KeyFilter make_key_filter() const {
+    // This pattern matches at most one key.
+    if (only_reads_decisions_) return {.pattern = ""};
     if (!options_.selector) return {};
     const SlotSet& slots = options_.selector->get_slots();
     return slots.all() ? KeyFilter{.pattern = options_.selector->get_pattern()} : KeyFilter{slots};
@@ -186,16 +254,15 @@ class Restore {
   // A migration marks every slot, and may have been loading any shard. So if this one is marked,
   // all are checked before it is written.
   Result<RebuiltShard> rebuild_checked_shard(const ReplayPlan& plan) {
-    const KeyFilter filter = make_key_filter();
     {
-      Result<RebuiltShard> shard = RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, filter);
-      if (!shard || options_.only_prepares_slots || plans_.size() == 1 || !filter.slots.all() ||
-          !is_migrating(*shard))
+      Result<RebuiltShard> shard = rebuild_shard(plan, plan.cut_lsn);
+      if (!shard || options_.only_prepares_slots || plans_.size() == 1 ||
+          !make_key_filter().slots.all() || !is_migrating(*shard))
         return shard;
     }
     std::call_once(migration_check_flag_, [this] { migration_check_ = check_all_shards(); });
     if (!migration_check_) return std::unexpected(migration_check_.error());
-    return RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, filter);
+    return rebuild_shard(plan, plan.cut_lsn);
   }
 
   Status restore_served_slots(const ReplayPlan& plan) {
@@ -241,9 +308,7 @@ class Restore {
   Status restore_handovers(const std::vector<PlannedHandover>& handovers) {
     for (const auto& [plan, handover] : handovers) {
       if ((handover.slots & ~restored_slots_).none()) continue;
-      KEELKV_ASSIGN_OR_RETURN(
-          RebuiltShard shard,
-          RebuiltShard::rebuild_to(archive_, *plan, handover.lsn, make_key_filter()));
+      KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard, rebuild_shard(*plan, handover.lsn));
       collect_code(plan->shard, shard);
       KEELKV_RETURN_IF_ERROR(write_slots(plan->shard, shard, handover.slots));
     }
@@ -266,7 +331,7 @@ class Restore {
   // Writes those of `offered_slots` that no other shard has written.
   Status write_slots(ShardId id, RebuiltShard& shard, const SlotSet& offered_slots) {
     const SlotSet slots = claim_slots(offered_slots);
-    KEELKV_RETURN_IF_ERROR(check_complete_slots(shard, slots));
+    if (!only_reads_decisions_) KEELKV_RETURN_IF_ERROR(check_complete_slots(shard, slots));
     if (options_.prepare_shard) KEELKV_RETURN_IF_ERROR(options_.prepare_shard(slots, shard));
     if (options_.only_prepares_slots) return {};
     KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
@@ -282,6 +347,7 @@ class Restore {
     KEELKV_RETURN_IF_ERROR(importer->finish());
     log_info("shard {}: {} keys", id, key_count);
     const std::lock_guard lock(mutex_);
+    if (slots.any()) summary_.source_shards.insert(id);
     summary_.key_count += key_count;
     summary_.expired_key_count += importer->get_expired_key_count();
     return {};
@@ -322,7 +388,7 @@ class Restore {
 
   // Shards differ while a deployment goes from one to the next. As in a slot move, of two libraries
   // with the same name or function, the one that was loaded later wins.
-  Status write_libraries(transfer::ClusterImporter& importer) const {
+  Status visit_libraries(const std::function<Status(const std::string&)>& visit) const {
     std::vector<const Libraries::value_type*> entries;
     entries.reserve(libraries_.size());
     for (const auto& entry : libraries_) entries.push_back(&entry);
@@ -343,7 +409,7 @@ class Restore {
       }
       library_names.insert(name);
       function_names.insert(library.function_names.begin(), library.function_names.end());
-      KEELKV_RETURN_IF_ERROR(importer.add_function_library(library.source));
+      KEELKV_RETURN_IF_ERROR(visit(library.source));
     }
     return {};
   }
@@ -373,7 +439,8 @@ class Restore {
 
   Status write_code() {
     KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
-    KEELKV_RETURN_IF_ERROR(write_libraries(*importer));
+    KEELKV_RETURN_IF_ERROR(visit_libraries(
+        [&](const std::string& source) { return importer->add_function_library(source); }));
     KEELKV_RETURN_IF_ERROR(importer->add_scripts(select_scripts()));
     return importer->finish();
   }
@@ -392,6 +459,10 @@ class Restore {
   const RestoreOptions& options_;
   std::vector<ReplayPlan> plans_;
 
+  bool only_reads_decisions_ = false;
+
+  std::once_flag decisions_flag_;
+  Result<Decisions> decisions_;
   std::once_flag migration_check_flag_;
   Result<RestoreSummary> migration_check_;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "backup/archive.h"
 #include "backup/key_selector.h"
@@ -29,6 +30,8 @@ struct RestoreOptions {
   std::function<Status(const SlotSet&, RebuiltShard&)> prepare_shard;
   // Calls `prepare_shard`, but writes nothing.
   bool only_prepares_slots = false;
+  // If set with `only_prepares_slots`, it finally gets the source of each function library.
+  std::function<Status(const std::string&)> report_library;
   // Chooses the time, but rebuilds no shard.
   bool only_plans = false;
 };
@@ -39,6 +42,9 @@ struct RestoreSummary {
   std::uint64_t expired_key_count = 0;  // This many of those keys have expired since.
   // It is empty if the archive lacks the users and settings of `time`.
   std::optional<ArchivedSharedState> shared_state;
+  // These are the last restored LSNs. A shard that was removed before `time` has the highest one.
+  std::map<ShardId, Lsn> cut_lsns;
+  std::set<ShardId> source_shards;  // They have supplied the restored slots.
 };
 
 // Rebuilds each archived shard in memory, and writes its keys, functions and scripts to the target

@@ -87,8 +87,11 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
   }
   state.holder_wait_start.reset();
   LogSpan& span = state.spans.back();
-  if (cluster.may_run_previous_release)
+  // No round may have run between the last primary of release 0.4 and the finalization.
+  if (cluster.may_run_previous_release || (cluster.was_upgraded && !state.has_observed_upgrade)) {
     state.last_unmarked_lsn = std::max(state.last_unmarked_lsn, extents.get_commit_lsn());
+    state.has_observed_upgrade = cluster.was_upgraded && is_log_readable_;
+  }
   KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, state));
   KEELKV_RETURN_IF_ERROR(
       watermark_.advance_time(extents, cluster.start_time, span.end.lsn, span.complete_until));

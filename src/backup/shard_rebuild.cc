@@ -1,9 +1,11 @@
 #include "backup/shard_rebuild.h"
 
 #include "base/logging.h"
+#include "base/protobuf.h"
 #include "shard/divergence_monitor.h"
 #include "shard/record.h"
 #include "shard/snapshot_format.h"
+#include "store/effects.h"
 #include "store/keyspace_reader.h"
 
 namespace keelkv::backup {
@@ -38,14 +40,16 @@ RebuiltShard::RebuiltShard(Archive& archive, const ReplayPlan& plan,
 }
 
 Result<RebuiltShard> RebuiltShard::rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn,
-                                              const KeyFilter& filter) {
+                                              const KeyFilter& filter,
+                                              const LockResolver& resolve_lock) {
   KEELKV_ASSIGN_OR_RETURN(std::unique_ptr<store::Database> database,
                           load_base(archive, plan, filter));
   RebuiltShard shard(archive, plan, std::move(database), filter);
-  const Status status = shard.replay_to(lsn);
+  Status status = shard.replay_to(lsn);
+  if (status && resolve_lock) status = shard.release_locks(resolve_lock);
   if (!status && status.error().code == ErrorCode::kCancelled && !filter.keeps_all_keys()) {
     log_info("shard {}: rebuilding all slots, because {}", plan.shard, status.error().message);
-    return rebuild_to(archive, plan, lsn);
+    return rebuild_to(archive, plan, lsn, {}, resolve_lock);
   }
   KEELKV_RETURN_IF_ERROR(status);
   // As on a replica, the log is the source of truth.
@@ -125,6 +129,27 @@ Status RebuiltShard::apply_effects(std::string_view effects) {
   if (has_all_keys_) return database_->apply_record(effects);
   KEELKV_ASSIGN_OR_RETURN(const std::string selected, remove_other_keys(effects, filter_));
   return database_->apply_record(selected);
+}
+
+Status RebuiltShard::release_locks(const LockResolver& resolve_lock) {
+  std::vector<std::string> encoded_locks;
+  read_database([&](store::Transaction& transaction) {
+    for (const auto& name :
+         store::KeyspaceReader(transaction).list_metadata_names(store::kLockNamePrefix))
+      encoded_locks.emplace_back(transaction.open_metadata(name).get_string());
+    return true;
+  });
+  for (const std::string& encoded_lock : encoded_locks) {
+    KEELKV_ASSIGN_OR_RETURN(const auto lock,
+                            ProtobufCodec<store::LockRecord>::decode(encoded_lock));
+    KEELKV_ASSIGN_OR_RETURN(const std::optional<std::string> decided_effects, resolve_lock(lock));
+    store::EffectWriter deletion;
+    deletion.write(store::kMetadataTable, store::make_lock_name(lock.attempt, lock.slot),
+                   store::effect::DeleteKey{});
+    KEELKV_RETURN_IF_ERROR(apply_effects(deletion.get_bytes()));
+    if (decided_effects) KEELKV_RETURN_IF_ERROR(apply_effects(lock.effects + *decided_effects));
+  }
+  return {};
 }
 
 void RebuiltShard::load_ownership() {

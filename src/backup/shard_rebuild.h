@@ -2,11 +2,16 @@
 
 #include "backup/key_filter.h"
 #include "backup/replay_plan.h"
+#include "shard/causes.h"
 #include "shard/group_replayer.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
+#include "store/lock_record.h"
 
 namespace keelkv::backup {
+
+// Returns the changes that the home of a lock has decided for its part, or nothing if it aborts.
+using LockResolver = std::function<Result<std::optional<std::string>>(const store::LockRecord&)>;
 
 // Represents one shard's data, rebuilt in memory from an archive.
 class RebuiltShard {
@@ -20,14 +25,18 @@ class RebuiltShard {
   };
 
   // Rebuilds the state at `lsn`. `archive` and `plan` must outlive the result, which may lack the
-  // keys that `filter` does not keep.
+  // keys that `filter` does not keep. If `resolve_lock` is set, the remaining locks are released,
+  // and the replay cannot continue.
   static Result<RebuiltShard> rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn,
-                                         const KeyFilter& filter = {});
+                                         const KeyFilter& filter = {},
+                                         const LockResolver& resolve_lock = {});
 
   const SlotSet& get_served_slots() const { return ownership_.get_served_slots(); }
   shard::MoveId get_finished_move_id() const {
     return ownership_.get_state().finished.attempt.move_id;
   }
+
+  std::map<ShardId, Lsn> read_highest_causes() { return shard::read_highest_causes(*database_); }
 
   // Returns the replayed moves from this shard, except those that their target refused.
   const std::vector<Handover>& get_departures() const { return departures_; }
@@ -55,6 +64,7 @@ class RebuiltShard {
   Status apply_entry(const log::EntryView& entry);
   Status apply_group_record(std::string_view record);
   Status apply_effects(std::string_view effects);
+  Status release_locks(const LockResolver& resolve_lock);
   void load_ownership();
 
   Archive& archive_;

@@ -279,14 +279,21 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
                           std::to_string(token.deadline)}});
     client::Command& command = requests_.back().command;
     command.emplace_back(invalidates ? "NX" : "IFDEADLINE");
-    if (!invalidates)
+    if (invalidates) {
+      retained_name_hashes_.insert(compute_checksum(token.name));
+    } else {
       command.push_back(
           std::to_string(deadlines.contains(token.name) ? deadlines.at(token.name) : 0));
+    }
     // The token's own slot may not be selected. If it is, it overwrites this invalidated token.
     if (const auto reference = find_reference(token.name, token.version)) {
+      retained_name_hashes_.insert(compute_checksum(reference->name));
+      // With the reference's partial scope, a later repair of only those keys would delete it.
+      const std::string empty_scope = TokenScope().encode(token.version);
+      const TokenValue placeholder{.version = token.version, .scope = empty_scope};
       requests_.push_back({reference->slot,
                            {"TOKENSET", get_slot_tag(reference->slot), reference->name,
-                            value.encode(), std::to_string(token.deadline), "NX"}});
+                            placeholder.encode(), std::to_string(token.deadline), "NX"}});
     }
   }
   // The scan of a later slot has to see what a reference has stored there.
@@ -317,11 +324,11 @@ Status TokenRepair::finish() {
   for (const Token& token : later_tokens_) {
     const Coverage coverage = compute_coverage(token);
     if (coverage == Coverage::kNone) continue;
-    const bool is_deleted =
-        coverage == Coverage::kAll && !find_reference(token.name, token.version);
+    const bool is_obsolete =
+        coverage == Coverage::kAll && !retained_name_hashes_.contains(compute_checksum(token.name));
+    const bool is_deleted = is_obsolete && !find_reference(token.name, token.version);
     ++(is_deleted ? counts_.deleted_count : counts_.invalidated_count);
-    if (coverage != Coverage::kAll) continue;
-    KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/false));
+    if (is_obsolete) KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/false));
   }
   return flush_requests();
 }

@@ -123,6 +123,9 @@ class TokenRepair {
   KeyHashes unresolved_keys_;
   // These are the hashed names and deadlines of the tokens that preceded the repair of their keys.
   absl::flat_hash_set<std::uint64_t> examined_tokens_;
+  // The archived tokens with these hashed names are sent with NX, which leaves a later token of the
+  // same name in place. That token is invalidated but not deleted, as the archived write is back.
+  absl::flat_hash_set<std::uint64_t> retained_name_hashes_;
   absl::flat_hash_set<std::string> own_token_names_;
   std::vector<client::Request> requests_;
   TokenCounts counts_;

@@ -10,13 +10,17 @@
 namespace keelkv {
 namespace {
 
-// The logger is never destroyed, so that threads may log while the process exits.
+// A logger is never destroyed, so that threads may log while the process exits. All sinks of
+// standard error share one mutex.
+spdlog::logger* create_logger(std::string_view level_pattern) {
+  auto* logger = new spdlog::logger("keelkv", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger->set_pattern(fmt::format("%Y-%m-%dT%H:%M:%S.%fZ {} %v", level_pattern),
+                      spdlog::pattern_time_type::utc);
+  return logger;
+}
+
 spdlog::logger& get_logger() {
-  static spdlog::logger* const logger = [] {
-    auto* created = new spdlog::logger("keelkv", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-    created->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
-    return created;
-  }();
+  static spdlog::logger* const logger = create_logger("%l");
   return *logger;
 }
 
@@ -43,6 +47,11 @@ bool is_log_level_enabled(LogLevel level) { return get_logger().should_log(conve
 void write_log_message(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   if (!is_log_level_enabled(level)) return;
   get_logger().log(convert_level(level), name_system_shard(fmt::vformat(format, arguments)));
+}
+
+void write_audit_message(std::string_view message) {
+  static spdlog::logger* const logger = create_logger("audit");
+  logger->log(spdlog::level::info, message);
 }
 
 }  // namespace keelkv

@@ -14,6 +14,8 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 void set_log_level(LogLevel level);
 bool is_log_level_enabled(LogLevel level);
 void write_log_message(LogLevel level, fmt::string_view format, fmt::format_args arguments);
+// Ignores the log level. See audit_log.h.
+void write_audit_message(std::string_view message);
 
 template <typename... Arguments>
 void log_debug(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

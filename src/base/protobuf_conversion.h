@@ -13,6 +13,9 @@
 // itself also needs `template struct ProtobufCodec<Type>;`.
 #pragma once
 
+#include <google/protobuf/arena.h>
+
+#include <array>
 #include <boost/pfr/tuple_size.hpp>
 #include <boost/preprocessor/seq/for_each.hpp>
 #include <boost/preprocessor/variadic/size.hpp>
@@ -23,6 +26,7 @@
 #include <ranges>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "base/check.h"
 #include "base/protobuf.h"
@@ -113,6 +117,7 @@ bool read_elements(const Field& field, Container& container) {
       if (!read_field(field[index], container[index])) return false;
     }
   } else {
+    if constexpr (kIsInstance<Container, std::vector>) container.reserve(field.size());
     for (const auto& field_element : field) {
       MutableElement<Container> element{};
       if (!read_field(field_element, element)) return false;
@@ -146,18 +151,32 @@ bool read_alternative(const Field& field, Variant& value) {
   }
 }
 
+// Holds a message whose nested messages need no allocations of their own, unless it is large.
+template <typename Message>
+class TemporaryMessage {
+ public:
+  Message& get() { return message_; }
+
+ private:
+  alignas(std::max_align_t) std::array<char, 8192> block_;
+  google::protobuf::Arena arena_{block_.data(), block_.size()};
+  Message& message_ = *google::protobuf::Arena::CreateMessage<Message>(&arena_);
+};
+
 }  // namespace protobuf_detail
 
 template <typename T>
 std::string ProtobufCodec<T>::encode(const T& value) {
-  typename ProtobufMapping<T>::Message message;
+  protobuf_detail::TemporaryMessage<typename ProtobufMapping<T>::Message> temporary;
+  auto& message = temporary.get();
   ProtobufMapping<T>::write_message(value, message);
   return message.SerializeAsString();
 }
 
 template <typename T>
 Result<T> ProtobufCodec<T>::decode(std::string_view bytes) {
-  typename ProtobufMapping<T>::Message message;
+  protobuf_detail::TemporaryMessage<typename ProtobufMapping<T>::Message> temporary;
+  auto& message = temporary.get();
   Result<T> value;
   if (!std::in_range<int>(bytes.size()) ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||

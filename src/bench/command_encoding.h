@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "bench/operation.h"
+#include "commands/scripting/script_header.h"
 #include "resp/numbers.h"
 #include "resp/reply_writer.h"
 
@@ -16,6 +17,23 @@ struct GeneratedValue {
   const Dataset& dataset;
   const LoadRequest& request;
   std::size_t size;
+};
+
+class Script {
+ public:
+  explicit Script(std::string_view source)
+      : source_(source), sha1_(commands::scripting::compute_sha1_hex(source)) {}
+
+  static std::string_view get_command(const LoadRequest& request) {
+    return request.sends_script_body ? "EVAL" : "EVALSHA";
+  }
+  std::string_view get_argument(const LoadRequest& request) const {
+    return request.sends_script_body ? source_ : sha1_;
+  }
+
+ private:
+  std::string_view source_;
+  std::string sha1_;
 };
 
 inline void append_argument(std::string& output, std::string_view argument) {

@@ -14,20 +14,23 @@ constexpr std::size_t kGameFieldCount = std::to_underlying(Field::kScore) + 1;
 // text.
 std::string format_header(const DatasetOptions& options) {
   return fmt::format(
-      "keelkv-bench-state 1 workload={} seed={} items={} leaderboards={} bytes={} slots={}-{}{}",
+      "keelkv-bench-state 1 workload={} seed={} items={} leaderboards={} bytes={} slots={}-{}{}{}",
       std::to_underlying(options.workload), options.seed, options.item_count,
       options.leaderboard_count, options.value_bytes, options.slots.first, options.slots.last,
-      options.scatters_slots ? " scattered" : "");
+      options.scatters_slots ? " scattered" : "",
+      options.workload == WorkloadKind::kSettlement
+          ? fmt::format(" members={}", options.member_count)
+          : "");
 }
 
 }  // namespace
 
 Ledger::Ledger(const DatasetOptions& options)
     : options_(options),
-      fields_per_item_(options.workload == WorkloadKind::kGame ||
-                               options.workload == WorkloadKind::kPlayers
-                           ? kGameFieldCount
-                           : 1),
+      fields_per_item_(options.workload == WorkloadKind::kStrings ||
+                               options.workload == WorkloadKind::kLeaderboard
+                           ? 1
+                           : kGameFieldCount),
       entries_(options.item_count * fields_per_item_) {}
 
 bool Ledger::is_any_write_pending(Item item) const {

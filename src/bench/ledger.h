@@ -15,7 +15,7 @@
 namespace keelkv::bench {
 
 // The values of one item. The strings and leaderboard workloads have only the first, and the
-// players workload assigns them to its own keys.
+// players and settlement workloads assign them to their own values.
 enum class Field : std::uint8_t { kValue, kGold, kLoadout, kMatchCount, kMatchRecord, kScore };
 
 enum class WriteKind : std::uint8_t {

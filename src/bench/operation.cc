@@ -1,13 +1,12 @@
 #include "bench/operation.h"
 
-#include <openssl/sha.h>
-
 #include <array>
 #include <limits>
 
 #include "bench/command_encoding.h"
 #include "bench/player_operations.h"
 #include "bench/reply_reader.h"
+#include "bench/settlement_operations.h"
 #include "resp/numbers.h"
 
 namespace keelkv::bench {
@@ -19,11 +18,11 @@ constexpr std::string_view kInventoryFieldPrefix = "item";
 constexpr std::uint32_t kVersionedInventoryFieldCount = 3;
 constexpr std::uint32_t kPageSize = 10;
 constexpr std::size_t kResultBytes = 64;
-constexpr std::string_view kSettleScript = R"(
+const Script kSettleScript(R"(
 if tonumber(redis.call('HGET', KEYS[1], 'matches')) >= tonumber(ARGV[1]) then return 0 end
 redis.call('HSET', KEYS[1], 'matches', ARGV[1])
 redis.call('SET', KEYS[2], ARGV[2], 'EX', ARGV[3])
-return 1)";
+return 1)");
 
 std::optional<Version> parse_version(std::string_view text) {
   const std::int64_t value = resp::parse_int64(text).value_or(-1);
@@ -200,17 +199,9 @@ void encode_set_loadout(const Dataset& dataset, const LoadRequest& request, std:
 
 // These operations settle a match.
 
-std::string compute_sha1_hex(std::string_view text) {
-  std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
-  SHA1(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
-}
-
 void encode_settle_with_script(const Dataset& dataset, const LoadRequest& request,
                                std::string& output) {
-  static const std::string kScriptSha1 = compute_sha1_hex(kSettleScript);
-  const std::string_view command = request.sends_script_body ? "EVAL" : "EVALSHA";
-  append_command(output, command, request.sends_script_body ? kSettleScript : kScriptSha1, "2",
+  append_command(output, Script::get_command(request), kSettleScript.get_argument(request), "2",
                  make_inventory_key(dataset, request),
                  dataset.make_key("result:", request.value.item), request.version,
                  GeneratedValue{dataset, request, kResultBytes}, kTtlSeconds);
@@ -434,8 +425,8 @@ const Operation kSettleWithTransaction{.name = "settle_with_transaction",
                                        .encode = encode_settle_with_transaction,
                                        .check = check_settlement_transaction};
 
-Workload get_workload(WorkloadKind kind) {
-  switch (kind) {
+Workload get_workload(const DatasetOptions& options) {
+  switch (options.workload) {
     case WorkloadKind::kGame:
       return {kGameLoad, kGameMix, kGameAudit};
     case WorkloadKind::kStrings:
@@ -444,6 +435,8 @@ Workload get_workload(WorkloadKind kind) {
       return {kLeaderboardLoad, kLeaderboardMix, kLeaderboardAudit};
     case WorkloadKind::kPlayers:
       return get_player_workload();
+    case WorkloadKind::kSettlement:
+      return get_settlement_workload(options.settlement_method);
   }
   std::unreachable();
 }

@@ -31,6 +31,8 @@ struct LoadRequest {
   bool waits_for_aof = false;
   // It is set after a NOSCRIPT error.
   bool sends_script_body = false;
+  // An earlier try has ended with an unknown outcome.
+  bool may_have_executed = false;
 };
 
 struct Operation {
@@ -40,6 +42,7 @@ struct Operation {
   // The operation applies only to items that are a multiple of this.
   std::uint32_t item_stride = 1;
   std::uint8_t command_count = 1;
+  bool has_token = false;  // A write with an unknown outcome is then sent again.
   void (*encode)(const Dataset& dataset, const LoadRequest& request, std::string& output) = nullptr;
   // `replies` holds one complete reply per command, none of them an error.
   bool (*check)(const Dataset& dataset, Ledger& ledger, const LoadRequest& request,
@@ -61,7 +64,7 @@ struct Workload {
   std::span<const Operation* const> audit_operations;
 };
 
-Workload get_workload(WorkloadKind kind);
+Workload get_workload(const DatasetOptions& options);
 
 // Recording a match schedules one of the two settlement operations for each of its players.
 extern const Operation kRecordMatch;

@@ -15,14 +15,17 @@
 
 namespace keelkv::bench {
 
-enum class WorkloadKind : std::uint8_t { kGame, kStrings, kLeaderboard, kPlayers };
+enum class WorkloadKind : std::uint8_t { kGame, kStrings, kLeaderboard, kPlayers, kSettlement };
+enum class SettlementMethod : std::uint8_t { kTransaction, kScript, kBoth };
 enum class RecordFormat : std::uint8_t { kJson, kProtobuf, kCompressed };
+
+inline constexpr std::uint32_t kSettlementPlayerCount = 10;
 
 // Determines every key and value.
 struct DatasetOptions {
   WorkloadKind workload = WorkloadKind::kGame;
   std::uint32_t seed = 0;
-  // Players, string keys or leaderboard members.
+  // Players, string keys, leaderboard members, or groups of kSettlementPlayerCount players.
   std::uint32_t item_count = 100'000;
   std::uint32_t leaderboard_count = 64;
   SlotRange slots{0, kSlotCount - 1};  // The items are spread over these.
@@ -34,6 +37,9 @@ struct DatasetOptions {
   // These are for WorkloadKind::kPlayers. If `records` is not null, they replace generated ones.
   RecordFormat record_format = RecordFormat::kJson;
   std::shared_ptr<const std::vector<std::string>> records;
+  // These are for WorkloadKind::kSettlement, whose leaderboard has at least `member_count` members.
+  SettlementMethod settlement_method = SettlementMethod::kBoth;
+  std::uint32_t member_count = 1'000'000;
 
   bool operator==(const DatasetOptions&) const = default;
 };
@@ -69,6 +75,8 @@ struct Options {
   // Arrival times are rounded up to a multiple of this, as for a client that batches requests.
   Duration arrival_interval{};
   double load_rate = 0;  // The load sends at most this many writes per second. 0 is no limit.
+  // If this is set, the load and the audit have only this many requests in flight to each shard.
+  std::optional<std::uint32_t> scan_pipeline_depth;
   Duration warmup = 1s;
   Duration duration = 10s;
   std::optional<std::uint64_t> request_limit;

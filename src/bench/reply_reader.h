@@ -18,6 +18,10 @@ class ReplyReader {
     const resp::ReplyToken token = read_token();
     return token.type == resp::ReplyType::kBulkString ? token.text : std::string_view();
   }
+  std::string_view read_status() {
+    const resp::ReplyToken token = read_token();
+    return token.type == resp::ReplyType::kSimpleString ? token.text : std::string_view();
+  }
   std::int64_t read_integer() {
     const resp::ReplyToken token = read_token();
     return token.type == resp::ReplyType::kInteger ? token.integer : -1;

@@ -11,6 +11,8 @@ namespace keelkv::bench {
 namespace {
 
 constexpr int kMaxWriteAttempts = 64;
+// A read is hot for this long after the reply to a write of its item.
+constexpr std::uint32_t kHotDurationMs = 10;
 
 bool has_logins(const Options& options) {
   return options.dataset.workload == WorkloadKind::kPlayers;
@@ -54,7 +56,7 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
                                    ItemRange items)
     : dataset_(dataset),
       ledger_(ledger),
-      workload_(get_workload(options.dataset.workload)),
+      workload_(get_workload(options.dataset)),
       items_(items),
       waits_for_aof_(options.waits_for_aof),
       scatter_factor_(choose_scatter_factor(items.end - items.first)),
@@ -72,7 +74,8 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
   for (Item& item : upcoming_items_) item = draw_skewed_item();
 }
 
-LoadRequest RequestGenerator::generate_request() {
+LoadRequest RequestGenerator::generate_request(MonotonicTime intended_time) {
+  time_ms_ = static_cast<std::uint32_t>(intended_time.time_since_epoch() / 1ms);
   if (requests_per_login_ > 0) {
     if (std::optional<LoadRequest> request = continue_login()) return *request;
   }
@@ -84,14 +87,21 @@ LoadRequest RequestGenerator::generate_request() {
   }
   LoadRequest request = make_request(*operation, take_item());
   // All threads write to a leaderboard, so it counts as hot at all times.
-  request.is_hot =
-      operation->field == Field::kScore || ledger_.is_any_write_pending(request.value.item);
+  request.is_hot = operation->field == Field::kScore ||
+                   ledger_.is_any_write_pending(request.value.item) ||
+                   has_recent_write(request.value.item);
   return request;
+}
+
+bool RequestGenerator::has_recent_write(Item item) const {
+  const RecentWrite& write = recent_writes_[item % recent_writes_.size()];
+  return write.item == item && time_ms_ - write.time_ms < kHotDurationMs;
 }
 
 void RequestGenerator::finish_request(const LoadRequest& request, Outcome outcome) {
   if (!request.operation->is_write()) return;
   ledger_.finish_write(request.value, request.operation->write_kind, outcome);
+  recent_writes_[request.value.item % recent_writes_.size()] = {request.value.item, time_ms_};
   if (request.operation == &kRecordMatch && outcome == Outcome::kAcknowledged) {
     for (std::uint32_t index = 0; index < Dataset::kPlayersPerMatch; ++index) {
       unsettled_players_.push_back(take_item());

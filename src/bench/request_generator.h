@@ -27,7 +27,7 @@ class RequestGenerator {
   RequestGenerator(const Options& options, const Dataset& dataset, Ledger& ledger, ItemRange items);
 
   // Returns a request of the workload's mix. finish_request() must follow.
-  LoadRequest generate_request();
+  LoadRequest generate_request(MonotonicTime intended_time);
   void finish_request(const LoadRequest& request, Outcome outcome);
 
   // A scan applies each of `operations` to each item. Its writes store version 0.
@@ -38,6 +38,12 @@ class RequestGenerator {
   // Items are drawn this far ahead of their use, to prefetch their ledger entries.
   static constexpr std::size_t kPrefetchDistance = 8;
 
+  struct RecentWrite {
+    Item item = 0;
+    std::uint32_t time_ms = 0;  // This is the time of its reply, modulo 2^32.
+  };
+
+  bool has_recent_write(Item item) const;
   Item draw_skewed_item();
   Item get_ranked_item(std::uint64_t rank) const;
   Item take_item();
@@ -69,6 +75,9 @@ class RequestGenerator {
   std::array<Item, kPrefetchDistance> upcoming_items_{};
   std::size_t upcoming_index_ = 0;
   std::deque<Item> unsettled_players_;
+  std::uint32_t time_ms_ = 0;  // This is the intended time of the latest request, modulo 2^32.
+  // An item's index is its remainder. A collision forgets the earlier write.
+  std::array<RecentWrite, 4096> recent_writes_{};
 
   std::span<const Operation* const> scan_operations_;
   std::uint64_t scan_position_ = 0;

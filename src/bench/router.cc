@@ -13,11 +13,14 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kFailoverCheckInterval = 2500us;
 // Each query has its own handshake, and more of them would keep the servers unresponsive.
 constexpr Duration kTlsQueryInterval = 100ms;
+// Each query opens a connection, so frequent ones from many generators would overload the servers.
+constexpr Duration kLateReplyQueryInterval = 1s;
 // These promise that the command was not executed, and that it may succeed later.
 constexpr auto kRetryCodes =
     std::to_array<std::string_view>({"UNAVAILABLE", "ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING",
                                      "READONLY", "MASTERDOWN", "NOREPLICAS"});
 constexpr auto kRefusalCodes = std::to_array<std::string_view>({"OOM", "NOAUTH", "NOPERM"});
+constexpr std::string_view kBlockOomPrefix = "EXECABORT Transaction discarded because of: OOM ";
 
 bool is_one_of(std::string_view code, std::span<const std::string_view> codes) {
   return std::ranges::find(codes, code) != codes.end();
@@ -56,6 +59,7 @@ void Router::handle_error(ConnectionPool& pool, const LoadRequest& request, std:
                           MonotonicTime now) {
   flush_hook_.schedule();
   const std::string_view code = error.substr(0, error.find(' '));
+  const bool is_oom = code == "OOM" || error.starts_with(kBlockOomPrefix);
   if (code == "MOVED") {
     follow_redirect(pool, request.slot, error);
     retry_request(request, code, now);
@@ -63,7 +67,7 @@ void Router::handle_error(ConnectionPool& pool, const LoadRequest& request, std:
     LoadRequest with_script = request;
     with_script.sends_script_body = true;
     retry_request(with_script, code, now);
-  } else if (is_one_of(code, kRetryCodes) || (code == "OOM" && policy_.retries_oom)) {
+  } else if (is_one_of(code, kRetryCodes) || (is_oom && policy_.retries_oom)) {
     if (!policy_.retries_refusals) {
       return listener_.handle_failure(request, Outcome::kNotExecuted, code);
     }
@@ -134,12 +138,13 @@ void Router::retry_request(const LoadRequest& request, std::string_view code, Mo
 
 void Router::fail_or_retry(const LoadRequest& request, Outcome outcome, std::string_view code,
                            MonotonicTime now) {
-  if (outcome == Outcome::kUnknown && request.operation->is_write() &&
-      !policy_.are_writes_idempotent) {
-    listener_.handle_failure(request, outcome, code);
-  } else {
-    retry_request(request, code, now);
-  }
+  if (outcome != Outcome::kUnknown || !request.operation->is_write())
+    return retry_request(request, code, now);
+  if (!policy_.are_writes_idempotent && !request.operation->has_token)
+    return listener_.handle_failure(request, outcome, code);
+  LoadRequest resend = request;
+  resend.may_have_executed = true;
+  retry_request(resend, code, now);
 }
 
 void Router::flush_pools() {
@@ -163,6 +168,7 @@ void Router::check_pools() {
   if (has_unresponsive_pool && now >= next_query_time_) {
     query_topology();
     if (options_.connection.tls) next_query_time_ = now + kTlsQueryInterval;
+    if (policy_.expects_late_replies) next_query_time_ = now + kLateReplyQueryInterval;
   }
   if (const auto target = std::exchange(redirect_target_, {})) query_slots_of_target(*target);
   check_timer_.start_after(has_unresponsive_pool ? kFailoverCheckInterval : kCheckInterval);

@@ -30,6 +30,8 @@ struct RetryPolicy {
   bool are_writes_idempotent = false;
   bool retries_refusals = true;
   bool retries_oom = false;  // A full log disk refuses writes only until the next snapshot.
+  // A late reply then rarely means a failover, so the slot map is queried only once a second.
+  bool expects_late_replies = false;
 };
 
 // One thread's Redis Cluster client. It follows MOVED, and asks other servers for the slot map

@@ -61,6 +61,11 @@ Status add_client_groups(const Options& options, std::vector<ClientGroup>& group
                    MonotonicClock::now() + options.request_timeout);
     if (answer && answer->has_value()) {
       const bool is_endpoint = names_only(**answer, endpoint);
+      if (!is_endpoint && options.dataset.workload == WorkloadKind::kSettlement) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "--workload settlement needs endpoints, and {} is not one",
+                          io::format_endpoint(endpoint));
+      }
       if (is_endpoint || !has_endpoint) groups.push_back({options, **answer});
       if (!is_endpoint) return {};
       has_endpoint = true;

@@ -9,6 +9,8 @@ namespace {
 
 // These limits apply to each shard during loading and auditing.
 constexpr PoolLimits kScanLimits{.connection_count = 2, .pipeline_depth = 256};
+// With Options::scan_pipeline_depth, the rest of these are queued, so a slow shard delays no other.
+constexpr std::uint32_t kScanPendingCountPerShard = 4096;
 constexpr Duration kScanTimeout = 120s;
 // A limited load that has been held up makes up for no more than this.
 constexpr Duration kMaxLoadBurstDuration = 1s;
@@ -101,15 +103,22 @@ void Worker::begin_phase(const Phase& phase) {
     configure_routers(limits, {.timeout = options_.request_timeout,
                                .retries_refusals = options_.retries_refusals});
   } else {
-    const Workload workload = get_workload(options_.dataset.workload);
+    if (options_.scan_pipeline_depth) {
+      limits = {.connection_count = 1, .pipeline_depth = *options_.scan_pipeline_depth};
+    }
+    const Workload workload = get_workload(options_.dataset);
     generator_.start_scan(phase.kind == PhaseKind::kLoad ? workload.load_operations
                                                          : workload.audit_operations);
     configure_routers(limits, {.timeout = std::max(kScanTimeout, options_.request_timeout),
                                .are_writes_idempotent = true,
-                               .retries_oom = options_.load_rate > 0});
+                               .retries_oom = options_.load_rate > 0,
+                               .expects_late_replies = true});
   }
   phase_ = phase;
   closed_loop_pending_count_ = own_shard_count_ * limits.connection_count * limits.pipeline_depth;
+  if (phase.kind != PhaseKind::kMeasurement && options_.scan_pipeline_depth) {
+    closed_loop_pending_count_ = own_shard_count_ * kScanPendingCountPerShard;
+  }
   is_generating_ = true;
   next_arrival_time_ = MonotonicClock::now();
   generate_hook_->schedule();
@@ -169,7 +178,7 @@ void Worker::submit_request(MonotonicTime intended_time, MonotonicTime now) {
       statistics_->record_errors("too many pending requests", 1);
       return;
     }
-    request = phase_.kind == PhaseKind::kMeasurement ? generator_.generate_request()
+    request = phase_.kind == PhaseKind::kMeasurement ? generator_.generate_request(intended_time)
                                                      : generator_.generate_scan_request();
   }
   if (!request) {
@@ -201,6 +210,7 @@ void Worker::handle_success(const LoadRequest& request, std::string_view replies
 
 void Worker::handle_failure(const LoadRequest& request, Outcome outcome, std::string_view code) {
   statistics_->record_errors(code, 1);
+  if (request.may_have_executed) outcome = Outcome::kUnknown;
   if (outcome == Outcome::kUnknown && request.operation->is_write()) {
     ++statistics_->unknown_write_count;
   }

@@ -11,7 +11,9 @@
 #include "backup/hold_retirement.h"
 #include "backup/key_repair.h"
 #include "backup/restore.h"
+#include "backup/split_transactions.h"
 #include "backup/timestamps.h"
+#include "cli/archive_options.h"
 #include "cli/connection_options.h"
 #include "cli/subcommands.h"
 #include "config/peer_context.h"
@@ -25,27 +27,6 @@ namespace {
 
 // Leaves room for a slow round within the log nodes' trim hold.
 constexpr Duration kMaxInterval = log::kTrimHoldDuration / 2;
-
-void add_archive_options(CLI::App& command, backup::ArchiveLocation& location) {
-  command.add_option("--archive", location.url, "A directory, or s3://BUCKET[/PREFIX]")->required();
-  command.add_option("--s3-endpoint", location.s3_endpoint, "http[s]://HOST[:PORT] of the store")
-      ->envname("AWS_ENDPOINT_URL");
-  command.add_option("--s3-region", location.s3_region, "The bucket's region")
-      ->envname("AWS_REGION")
-      ->capture_default_str();
-  command.add_option("--s3-ca-file", location.s3_ca_file, "The store's certificate authority")
-      ->check(CLI::ExistingFile);
-  command.add_option("--s3-credentials-file", location.s3_credentials_file,
-                     "An AWS credentials file, which is read again when its credentials expire");
-  command.add_option("--s3-profile", location.s3_profile, "The profile in the credentials file")
-      ->envname("AWS_PROFILE")
-      ->capture_default_str();
-}
-
-Result<backup::Archive> open_archive(const backup::ArchiveLocation& location) {
-  KEELKV_ASSIGN_OR_RETURN(auto store, backup::open_object_store(location));
-  return backup::Archive(std::move(store));
-}
 
 struct BackupArguments {
   backup::ArchiveLocation location;
@@ -250,6 +231,29 @@ void print_restore_summary(const backup::RestoreSummary& summary) {
              summary.expired_key_count);
 }
 
+// The repair has succeeded, so a failure here is only a warning.
+void print_split_transactions(backup::Archive& archive, const backup::KeySelector& selector,
+                              const backup::RestoreSummary& summary) {
+  std::fflush(stdout);
+  const Result<backup::SplitTransactions> split =
+      backup::find_split_transactions(archive, selector, summary.cut_lsns, summary.source_shards);
+  if (!split) return log_warning("cannot list the split transactions: {}", split.error().message);
+  if (!split->transactions.empty()) {
+    fmt::print("The repair has split {} archived transactions. These keys keep their changes:\n",
+               split->transactions.size());
+  }
+  for (const auto& [time, other_keys] : split->transactions) {
+    fmt::print("{}", backup::format_timestamp(time));
+    for (const std::string& key : other_keys) fmt::print(" {:?}", key);
+    fmt::print("\n");
+  }
+  if (split->is_truncated) {
+    fmt::print(
+        "More than {} transactions have changed selected keys, so others may be split too.\n",
+        backup::SplitTransactions::kMaxCount);
+  }
+}
+
 Status run_repair(const backup::ArchiveLocation& location, const backup::RepairOptions& options) {
   // The latest archived time would only undo the writes of the last few seconds.
   if (!options.restore.time) {
@@ -268,6 +272,7 @@ Status run_repair(const backup::ArchiveLocation& location, const backup::RepairO
         "undone writes again with new tokens.\n",
         summary.tokens.unscoped_count);
   }
+  print_split_transactions(archive, *options.restore.selector, summary.restore);
   return {};
 }
 
@@ -349,9 +354,9 @@ void add_backup_retire_command(CLI::App& parent) {
   const auto arguments = std::make_shared<RetireArguments>();
   command.add_option("--config", arguments->configuration_path, "The cluster's configuration file")
       ->required();
-  add_archive_options(command, arguments->location);
+  CLI::Option* const archive = add_archive_options(command, arguments->location)->required(false);
   command.add_option("--id", arguments->id, "The archive's ID in `keelkv cluster status`")
-      ->excludes(command.get_option("--archive")->required(false));
+      ->excludes(archive);
   set_action(command, [arguments] { return retire_archive(*arguments); });
 }
 
@@ -386,8 +391,7 @@ void add_restore_command(CLI::App& application) {
   CLI::App& command = *application.add_subcommand(
       "restore", "Load an archive, as of a point in time, into a running cluster");
   const auto arguments = std::make_shared<RestoreArguments>();
-  add_archive_options(command, arguments->location);
-  CLI::Option* const archive = command.get_option("--archive")->required(false);
+  CLI::Option* const archive = add_archive_options(command, arguments->location)->required(false);
   command
       .add_flag("--abort", arguments->aborts,
                 "Unlock the cluster after an interrupted restore, and delete incomplete contents")
@@ -395,18 +399,12 @@ void add_restore_command(CLI::App& application) {
       ->excludes(archive);
   command.add_flag("--keep-users", arguments->keeps_users,
                    "Leave the cluster's ACL users and CONFIG values as they are");
-  // An empty argument, as from an unset shell variable, must not select the latest time.
-  command.add_option_function<std::string>(
-      "--time", [arguments](const std::string& time) { arguments->time = time; },
-      "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
+  add_time_options(command, archive, arguments->time, arguments->options);
   command.add_flag("--replace", arguments->options.allows_existing_keys,
                    "Accept a cluster that has keys, and replace all or the selected ones");
   arguments->selector.add_to(command);
   command.add_flag("--keep-new-keys", arguments->options.keeps_new_keys,
                    "Do not delete the selected keys that did not exist at --time");
-  command.add_flag(
-      "--allow-later-writes", arguments->options.allows_later_writes,
-      "Include the writes whose wrong timestamps do not show whether they precede --time");
   command.add_flag("--check", arguments->only_checks,
                    "Run the restore's commands in this process instead of on a cluster");
   command

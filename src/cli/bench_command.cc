@@ -29,6 +29,7 @@ struct BenchArguments {
   std::string record_file;
   std::optional<std::uint32_t> seed;
   std::optional<std::uint32_t> leaderboard_count;
+  std::optional<double> skew;
   std::pair<Slot, Slot> slots{0, kSlotCount - 1};
   CredentialOptions credentials;
   std::string password;
@@ -76,6 +77,17 @@ Result<bench::Options> make_options(const BenchArguments& arguments) {
   options.dataset.seed = arguments.seed.value_or(generate_random_integer() % Dataset::kMaxSeed);
   if (options.dataset.workload == WorkloadKind::kLeaderboard) options.dataset.leaderboard_count = 1;
   if (arguments.leaderboard_count) options.dataset.leaderboard_count = *arguments.leaderboard_count;
+  if (options.dataset.workload == WorkloadKind::kSettlement) {
+    constexpr std::uint32_t kMinGroupCount = Dataset::kPlayersPerMatch;
+    options.dataset.item_count /= bench::kSettlementPlayerCount;
+    options.skew = 0;
+    if (options.dataset.item_count < kMinGroupCount) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--workload settlement needs at least {} --players",
+                        kMinGroupCount * bench::kSettlementPlayerCount);
+    }
+  }
+  options.skew = arguments.skew.value_or(options.skew);
   const auto [first_slot, last_slot] = arguments.slots;
   options.dataset.slots = {first_slot, last_slot};
   if (first_slot > last_slot ||
@@ -136,6 +148,7 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
   static const std::map<std::string, WorkloadKind> kWorkloads = {
       {"game", WorkloadKind::kGame},
       {"players", WorkloadKind::kPlayers},
+      {"settlement", WorkloadKind::kSettlement},
       {"strings", WorkloadKind::kStrings},
       {"leaderboard", WorkloadKind::kLeaderboard}};
   bench::DatasetOptions& dataset = arguments.options.dataset;
@@ -143,7 +156,8 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
       .add_option_function<std::string>(
           "--workload",
           [&dataset](const std::string& name) { dataset.workload = kWorkloads.at(name); },
-          "The game's mix, whole players of 50 KB, SET and GET, or ZADD and ZREVRANK")
+          "The game's mix, whole players of 50 KB, settlements and trades across shards, SET and "
+          "GET, or ZADD and ZREVRANK")
       ->check(CLI::IsMember(kWorkloads))
       ->default_str("game");
   group.add_option("--players,--keys", dataset.item_count, "Players, keys or members to load")
@@ -211,7 +225,26 @@ void add_player_options(CLI::App& group, BenchArguments& arguments) {
       ->capture_default_str();
 }
 
-void add_load_options(CLI::App& group, bench::Options& options) {
+void add_settlement_options(CLI::App& group, bench::DatasetOptions& dataset) {
+  using bench::SettlementMethod;
+  static const std::map<std::string, SettlementMethod> kMethods = {
+      {"multi", SettlementMethod::kTransaction},
+      {"script", SettlementMethod::kScript},
+      {"both", SettlementMethod::kBoth}};
+  group
+      .add_option_function<std::string>(
+          "--settle-with",
+          [&dataset](const std::string& name) { dataset.settlement_method = kMethods.at(name); },
+          "MULTI and EXEC, a script that checks before it pays, or each for half of the matches")
+      ->check(CLI::IsMember(kMethods))
+      ->default_str("both");
+  group.add_option("--members", dataset.member_count, "Minimum size of the leaderboard")
+      ->check(CLI::Range(1U, kMaxItemCount))
+      ->capture_default_str();
+}
+
+void add_load_options(CLI::App& group, BenchArguments& arguments) {
+  bench::Options& options = arguments.options;
   group
       .add_option("--rate", options.rates,
                   "Requests per second, open loop; 0 is a closed loop; a list runs each in turn")
@@ -222,6 +255,11 @@ void add_load_options(CLI::App& group, bench::Options& options) {
       .add_option("--load-rate", options.load_rate,
                   "Most writes per second of the initial load, which then also retries after OOM")
       ->check(make_range_check(1, 1e8));
+  group
+      .add_option(
+          "--load-pipeline", options.scan_pipeline_depth,
+          "Requests of each thread in flight to one shard in the load and the audit; default 512")
+      ->check(CLI::Range(1, 4096));
   add_duration_option(group, "--duration", options.duration,
                       "Length of each measurement; 0 only loads and audits");
   add_duration_option(group, "--warmup", options.warmup, "Unmeasured time before each measurement");
@@ -232,9 +270,11 @@ void add_load_options(CLI::App& group, bench::Options& options) {
   group.add_option("--write-fraction", options.write_fraction, "Share of writes")
       ->check(make_range_check(0, 1))
       ->capture_default_str();
-  group.add_option("--skew", options.skew, "Zipf exponent of key popularity; 0 is uniform")
-      ->check(make_range_check(0, 0.999))
-      ->capture_default_str();
+  group
+      .add_option(
+          "--skew", arguments.skew,
+          "Zipf exponent of key popularity; 0 is uniform; default 0 for settlement, else 0.9")
+      ->check(make_range_check(0, 0.999));
   add_duration_option(group, "--arrival-interval", options.arrival_interval,
                       "Requests arrive in groups this far apart, as from a batching client");
 }
@@ -298,10 +338,13 @@ void add_bench_command(CLI::App& application) {
       .add_option("--address", arguments->addresses,
                   "One or more client addresses; the load is divided among endpoints")
       ->type_name("HOST:PORT")
+      ->delimiter(',')
       ->required();
   add_data_options(*command.add_option_group("Data"), *arguments);
   add_player_options(*command.add_option_group("Players workload"), *arguments);
-  add_load_options(*command.add_option_group("Load"), arguments->options);
+  add_settlement_options(*command.add_option_group("Settlement workload"),
+                         arguments->options.dataset);
+  add_load_options(*command.add_option_group("Load"), *arguments);
   add_client_options(*command.add_option_group("Clients"), *arguments);
   add_site_options(*command.add_option_group("Sites"), *arguments);
   arguments->credentials.add_to(command)

@@ -8,7 +8,6 @@ namespace keelkv::cli {
 namespace {
 
 struct ClusterArguments {
-  ConnectionOptions connection;
   std::optional<double> timeout_seconds;
 
   bool as_json = false;
@@ -24,7 +23,7 @@ struct ClusterArguments {
   std::optional<std::string> site_name;
   std::string successor_name;
   std::string configuration_file;
-  std::optional<std::string> peer_configuration_file;  // This replaces `connection`.
+  std::optional<std::string> peer_configuration_file;  // This replaces ConnectionOptions.
 };
 
 using Operation = Status (*)(ClusterOperations& operations, const ClusterArguments& arguments);
@@ -32,9 +31,10 @@ using Operation = Status (*)(ClusterOperations& operations, const ClusterArgumen
 constexpr Duration kWatchInterval = 1s;
 constexpr double kMaxTimeoutSeconds = 1e7;
 
-Result<AdminClient> make_admin_client(const ClusterArguments& arguments) {
+Result<AdminClient> make_admin_client(const ConnectionOptions& connection,
+                                      const ClusterArguments& arguments) {
   if (!arguments.peer_configuration_file) {
-    KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
+    KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, connection.load());
     return AdminClient(options.seed_endpoints, options.credentials);
   }
   KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
@@ -48,8 +48,9 @@ Result<AdminClient> make_admin_client(const ClusterArguments& arguments) {
   return AdminClient(std::move(endpoints), std::move(context));
 }
 
-Status run_operation(const ClusterArguments& arguments, Operation operation) {
-  KEELKV_ASSIGN_OR_RETURN(AdminClient client, make_admin_client(arguments));
+Status run_operation(const ConnectionOptions& connection, const ClusterArguments& arguments,
+                     Operation operation) {
+  KEELKV_ASSIGN_OR_RETURN(AdminClient client, make_admin_client(connection, arguments));
   std::optional<Duration> timeout;
   if (arguments.timeout_seconds) {
     timeout =
@@ -85,12 +86,16 @@ class ClusterCommandBuilder {
                         Operation operation) {
     CLI::App& command = *parent_.add_subcommand(name, description);
     ClusterArguments& arguments = *arguments_;
-    arguments.connection.add_to(command)->required()->allow_extra_args();
+    // CLI11 also applies the environment variables of the subcommands that were not invoked, which
+    // would overwrite a shared object.
+    const auto connection = std::make_shared<ConnectionOptions>();
+    connection->add_to(command)->required()->allow_extra_args();
     command
         .add_option("--timeout", arguments.timeout_seconds, "Stop waiting after this many seconds")
         ->check(CLI::Range(0.0, kMaxTimeoutSeconds));
-    set_action(command,
-               [shared = arguments_, operation] { return run_operation(*shared, operation); });
+    set_action(command, [connection, shared = arguments_, operation] {
+      return run_operation(*connection, *shared, operation);
+    });
     return command;
   }
 

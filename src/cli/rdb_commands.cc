@@ -5,8 +5,11 @@
 #include <memory>
 #include <optional>
 
+#include "backup/archive_export.h"
 #include "backup/dry_run_target.h"
+#include "backup/timestamps.h"
 #include "base/slot_parsing.h"
+#include "cli/archive_options.h"
 #include "cli/migration_options.h"
 #include "cli/subcommands.h"
 #include "migration/live_import.h"
@@ -154,6 +157,9 @@ Status run_import(const ImportArguments& arguments) {
 
 struct ExportArguments {
   ConnectionOptions connection;
+  backup::ArchiveLocation location;
+  std::optional<std::string> time;
+  backup::RestoreOptions restore;
   std::string path;
   std::string format = "valkey";
   std::vector<std::string> slot_ranges;
@@ -170,11 +176,32 @@ Result<SlotSet> parse_slot_ranges(std::span<const std::string> ranges) {
   return ranges.empty() ? ~slots : slots;
 }
 
+Status run_archive_export(const ExportArguments& arguments, const SlotSet& slots,
+                          rdb::FileWriter& writer) {
+  backup::RestoreOptions options = arguments.restore;
+  if (arguments.time) {
+    KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(*arguments.time));
+  }
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
+  ProgressPrinter progress;
+  KEELKV_ASSIGN_OR_RETURN(
+      const backup::RestoreSummary summary,
+      backup::export_archive(archive, options, slots, writer,
+                             [&](std::uint64_t count) { progress.report_count(count); }));
+  KEELKV_RETURN_IF_ERROR(writer.finish());
+  fmt::print("Exported {} keys as of {} to {}.\n", summary.key_count,
+             backup::format_timestamp(summary.time), arguments.path);
+  return {};
+}
+
 Status run_export(const ExportArguments& arguments) {
   KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
+  if (options.seed_endpoints.empty() && arguments.location.url.empty())
+    return make_error(ErrorCode::kInvalidArgument, "either --address or --archive is required");
   KEELKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_ranges(arguments.slot_ranges));
   const auto dialect = arguments.format == "redis" ? rdb::Dialect::kRedis : rdb::Dialect::kValkey;
   KEELKV_ASSIGN_OR_RETURN(const auto writer, rdb::FileWriter::create(arguments.path, dialect));
+  if (options.seed_endpoints.empty()) return run_archive_export(arguments, slots, *writer);
   ProgressPrinter progress;
   KEELKV_ASSIGN_OR_RETURN(
       const std::uint64_t key_count,
@@ -223,10 +250,13 @@ void add_import_command(CLI::App& application) {
 }
 
 void add_export_command(CLI::App& application) {
-  CLI::App& command =
-      *application.add_subcommand("export", "Write all keys of a cluster to an RDB file");
+  CLI::App& command = *application.add_subcommand(
+      "export", "Write all keys of a cluster, or of an archive at one time, to an RDB file");
   const auto arguments = std::make_shared<ExportArguments>();
-  arguments->connection.add_to(command)->required();
+  CLI::Option* const address = arguments->connection.add_to(command);
+  CLI::Option* const archive =
+      add_archive_options(command, arguments->location)->required(false)->excludes(address);
+  add_time_options(command, archive, arguments->time, arguments->restore);
   command.add_option("file", arguments->path, "The RDB file to create")->required();
   command
       .add_option("--format", arguments->format,

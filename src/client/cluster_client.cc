@@ -118,8 +118,18 @@ Result<resp::Reply> ClusterClient::fetch_slot_map(const io::Endpoint& endpoint) 
   Result<resp::Reply> direct_reply;
   get_connection(endpoint).send_command({"CLUSTER", "SLOTS", "DIRECT"}, direct_reply);
   wait_for_replies(kTopologyTimeout);
+  has_left_endpoint_ |=
+      direct_reply && (!reply || resp::format_reply(*direct_reply) != resp::format_reply(*reply));
   // Other servers refuse the option.
   return direct_reply || is_unavailable(direct_reply.error()) ? direct_reply : reply;
+}
+
+void ClusterClient::explain_unreachable_shard(const io::Endpoint& endpoint,
+                                              Result<resp::Reply>& reply) const {
+  if (reply || !has_left_endpoint_ || connections_.contains(endpoint)) return;
+  reply.error().message +=
+      ". This is a shard's direct address, which must be reachable even if --address is an "
+      "endpoint or a router";
 }
 
 Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
@@ -246,6 +256,8 @@ std::vector<Result<resp::Reply>> ClusterClient::send_requests(std::span<const Re
     }
   }
   wait_for_replies(std::min(kReplyTimeout, options_.timeout));
+  for (std::size_t index = 0; index < requests.size(); ++index)
+    explain_unreachable_shard(primaries_[requests[index].slot], replies[index]);
   for (const std::size_t index : fenced_indexes) {
     if (replies[index]) continue;
     const Error& error = replies[index].error();

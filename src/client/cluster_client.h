@@ -112,6 +112,8 @@ class ClusterClient {
                                                       bool is_fenced);
   // Returns the shards' own addresses also if `endpoint` serves all of them.
   Result<resp::Reply> fetch_slot_map(const io::Endpoint& endpoint);
+  // Call this after wait_for_replies(), with the reply to a request for `endpoint`.
+  void explain_unreachable_shard(const io::Endpoint& endpoint, Result<resp::Reply>& reply) const;
   Status fetch_topology(const io::Endpoint& endpoint);
   Status adopt_standalone_primary(const io::Endpoint& endpoint, std::string_view info);
 
@@ -122,6 +124,8 @@ class ClusterClient {
   std::vector<io::Endpoint> known_addresses_;
   std::vector<io::Endpoint> primaries_;
   bool is_standalone_ = false;
+  // An endpoint has named the shards' own addresses, which its user may not expect.
+  bool has_left_endpoint_ = false;
   // A fenced write executes only while the token of its slot and this ID is unused.
   std::string fence_id_;
   // These slots have fenced writes with `fence_id_` that may still execute.

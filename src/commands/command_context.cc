@@ -1,5 +1,7 @@
 #include "commands/command_context.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "commands/command_error.h"
 #include "commands/incomplete_slot.h"
@@ -47,9 +49,10 @@ class ScopedExpansionMeter final : public store::ExpansionMeter {
 // Such a slot lacks keys that the source has. A fork lacks the slot's entry, but follows an attempt
 // on the worker.
 bool reads_incomplete_slot(const CommandSpec& spec, const CommandContext& context) {
-  const KeyIndexes indexes = get_key_indexes(spec, context.arguments);
-  if (indexes.empty() || context.transaction.is_fork()) return false;
-  return is_slot_incomplete(context.transaction, get_key_slot(context.arguments[indexes.front()]));
+  if (context.transaction.is_fork()) return false;
+  return std::ranges::any_of(get_key_indexes(spec, context.arguments), [&](std::uint32_t index) {
+    return is_slot_incomplete(context.transaction, get_key_slot(context.arguments[index]));
+  });
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ namespace keelkv::commands {
 
 struct SlotScope;
 
+inline constexpr std::string_view kOutOfMemoryError =
+    "OOM command not allowed when used memory > 'maxmemory'.";
 inline constexpr std::string_view kMigratingError =
     "MIGRATING The cluster accepts no writes until its live migration or restore has ended";
 
@@ -33,7 +35,7 @@ struct CommandContext {
 
   void notify_event(EventClass event_class, std::string_view event, std::string_view key) const {
     if ((environment.get_settings().enabled_event_classes & event_class) != 0) [[unlikely]] {
-      environment.publish_keyspace_event(event_class, event, key);
+      environment.add_keyspace_event(event_class, event, key);
     }
   }
 

@@ -138,6 +138,7 @@ struct CommandSpec {
   // It is set by CommandTable. `index` is the position in get_commands(), for statistics and ACL
   // bitmaps.
   std::uint32_t index = 0;
+  bool is_audited = false;  // It is an administrative change, which the audit log records.
   const CommandSpec* parent = nullptr;
   std::span<const CommandSpec> subcommands = {};
   // It can only shrink the data, so it is admitted on nearly full log disks.

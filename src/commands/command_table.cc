@@ -67,6 +67,22 @@ std::uint32_t derive_categories(const CommandSpec& spec) {
   return categories;
 }
 
+// A new subcommand of KEELKV with kAdmin is audited unless it is listed as a query.
+bool is_audited(const CommandSpec& spec) {
+  static constexpr auto kChanges = std::to_array<std::string_view>(
+      {"acl|deluser",      "acl|log",          "acl|setuser",    "client|kill",
+       "client|pause",     "client|unblock",   "client|unpause", "commandlog|reset",
+       "config|resetstat", "config|set",       "flushall",       "flushdb",
+       "flushtokens",      "function|delete",  "function|flush", "function|kill",
+       "function|load",    "function|restore", "latency|reset",  "migration|begin",
+       "migration|end",    "migration|swap",   "monitor",        "script|flush",
+       "script|kill",      "script|load",      "shutdown",       "slowlog|reset"});
+  static constexpr auto kQueries = std::to_array<std::string_view>({"keelkv|status", "keelkv|top"});
+  return spec.name.starts_with("keelkv|")
+             ? spec.has_flag(kAdmin) && std::ranges::count(kQueries, spec.name) == 0
+             : std::ranges::count(kChanges, spec.name) > 0;
+}
+
 // Returns an empty name for a top-level command.
 std::string_view get_parent_name(const CommandSpec& spec) {
   const std::size_t separator_index = spec.name.find('|');
@@ -115,6 +131,7 @@ CommandTable::CommandTable(std::span<const CommandSpec> session_commands)
   for (CommandSpec& spec : commands_) {
     spec.index = static_cast<std::uint32_t>(&spec - commands_.data());
     spec.categories |= derive_categories(spec);
+    spec.is_audited = is_audited(spec);
     if (!get_parent_name(spec).empty()) continue;
     const NameKey key = make_name_key(spec.name);
     std::size_t index = get_bucket_index(key);
@@ -176,11 +193,15 @@ const CommandSpec* CommandTable::find_top_level_command(std::string_view name) c
   }
 }
 
-const CommandSpec* CommandTable::resolve_command(Arguments arguments) const {
-  const CommandSpec* spec = find_top_level_command(arguments[0]);
-  if (spec != nullptr && !spec->subcommands.empty() && arguments.size() > 1) {
-    spec = find_subcommand(*spec, arguments[1]);
-  }
+const CommandSpec* CommandTable::find_named_command(Arguments arguments) const {
+  const CommandSpec* const spec = find_top_level_command(arguments[0]);
+  return spec != nullptr && !spec->subcommands.empty() && arguments.size() > 1
+             ? find_subcommand(*spec, arguments[1])
+             : spec;
+}
+
+[[gnu::flatten]] const CommandSpec* CommandTable::resolve_command(Arguments arguments) const {
+  const CommandSpec* const spec = find_named_command(arguments);
   return spec != nullptr && spec->accepts_argument_count(arguments.size()) ? spec : nullptr;
 }
 

@@ -23,6 +23,8 @@ class CommandTable {
 
   // Returns the error reply for a request that resolve_command() rejected.
   std::string describe_rejection(Arguments arguments) const;
+  // Works like resolve_command(), but accepts any number of arguments.
+  const CommandSpec* find_named_command(Arguments arguments) const;
 
   // Looks up "get" or "client|id" in any letter case. Returns null if unknown.
   const CommandSpec* find_command(std::string_view name) const;

@@ -7,12 +7,14 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/space_level.h"
 #include "commands/command_spec.h"
 #include "commands/outcome.h"
+#include "store/keyspace_event.h"
 
 namespace keelkv::commands {
 
@@ -40,6 +42,22 @@ struct BlockingRequest {
   std::int64_t timeout_ms = 0;
   // If not empty, these are the arguments of later executions, as when XREAD resolves "$".
   std::vector<std::string> replacement_arguments = {};
+  // This is set if the blocked command only tells another one that a key is ready.
+  const CommandSpec* awaiting_command = nullptr;
+  bool is_secondary = false;  // Its client counts as blocked on another shard.
+};
+
+// Says why a script may not run a command.
+struct ScriptDenial {
+  enum class Cause : std::uint8_t {
+    kPermission,
+    // A script that fails after this is undone, because a slot move can cause it at any time.
+    kNonLocalKey,
+    kPortState,  // The port is no primary, or its client has missed a slot move.
+  };
+
+  Cause cause = Cause::kPermission;
+  std::string error;  // This starts with the error code.
 };
 
 struct CommandSettings {
@@ -91,6 +109,16 @@ class Environment {
   // classes.
   virtual void publish_keyspace_event(EventClass event_class, std::string_view event,
                                       std::string_view key) = 0;
+  // While a buffer is set, the events of commands go there instead, as for a dry run. Returns the
+  // previous buffer. Either may be null.
+  std::vector<store::KeyspaceEvent>* exchange_event_buffer(
+      std::vector<store::KeyspaceEvent>* buffer) {
+    return std::exchange(event_buffer_, buffer);
+  }
+  void add_keyspace_event(EventClass event_class, std::string_view event, std::string_view key) {
+    if (event_buffer_ == nullptr) return publish_keyspace_event(event_class, event, key);
+    event_buffer_->push_back({std::string(event), std::string(key)});
+  }
 
   // Returns false if the session cannot block, as inside MULTI. After true, the handler writes no
   // reply, and the session writes a null array if the timeout expires.
@@ -99,14 +127,16 @@ class Environment {
   // Returns whether a blocked command is being executed again.
   virtual bool is_blocking_retry() const = 0;
 
-  // Returns the error reply if a script may not run this command: an ACL denial, a key outside the
-  // script's slot, or a write on a replica.
-  virtual std::optional<std::string> check_script_command(const CommandSpec& spec,
-                                                          Arguments arguments) = 0;
+  // Returns nothing if a script may run this command.
+  virtual std::optional<ScriptDenial> check_script_command(const CommandSpec& spec,
+                                                           Arguments arguments) = 0;
 
   // Returns the error reply if the session's user may not run this command.
   virtual std::optional<std::string> check_permissions(const CommandSpec& spec,
                                                        Arguments arguments) = 0;
+
+  // Call this before opening a key that a pattern has formed, and that is no argument.
+  virtual void use_pattern_key(std::string_view /*name*/) {}
 
   // Returns whether commands flagged kDenyOom are refused.
   virtual bool is_memory_limit_reached() const = 0;
@@ -121,6 +151,10 @@ class Environment {
   // Call this for an `error` whose cause is the state of the node, and not the command or its data.
   // If the request then ends with an error, it has `outcome`.
   virtual void record_refusal(Outcome /*outcome*/, std::string_view /*error*/) {}
+
+  // Counts a script that is missing, or lacks a permission or space. A resend may then succeed.
+  void count_script_refusal() { ++script_refusal_count_; }
+  std::uint32_t get_script_refusal_count() const { return script_refusal_count_; }
 
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}
@@ -156,6 +190,8 @@ class Environment {
 
   const CommandSettings* settings_;
   std::size_t remaining_work_ = SIZE_MAX;
+  std::vector<store::KeyspaceEvent>* event_buffer_ = nullptr;
+  std::uint32_t script_refusal_count_ = 0;
   bool is_inline_ = false;
 };
 

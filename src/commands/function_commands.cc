@@ -27,7 +27,10 @@ template <bool kIsReadOnly>
 void execute_fcall(CommandContext& context) {
   const std::string name = absl::AsciiStrToLower(std::string(context.arguments[1]));
   const auto stored = scripting::find_stored_function(context.transaction, name);
-  if (!stored) throw_error("ERR Function not found");
+  if (!stored) {
+    context.environment.count_script_refusal();
+    throw_error("ERR Function not found");
+  }
   parse_integer(context.arguments[2], "ERR Bad number of keys provided");
   const auto invocation = ScriptEngine::parse_invocation(context.arguments, kIsReadOnly);
   ScriptEngine& engine = context.environment.get_script_engine();

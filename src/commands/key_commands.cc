@@ -14,6 +14,7 @@
 #include "commands/slot_scope.h"
 #include "commands/source_time.h"
 #include "store/compression/memory_report.h"
+#include "store/decision_hash.h"
 #include "store/keyspace_reader.h"
 #include "store/types/hash.h"
 #include "store/types/list.h"
@@ -313,10 +314,13 @@ void execute_flushall(CommandContext& context) {
 }
 
 void execute_flushtokens(CommandContext& context) {
-  if (context.scope != nullptr) {
-    for (const SlotRange range : context.scope->ranges) context.transaction.delete_tokens(range);
-  } else {
-    context.transaction.delete_all_tokens();
+  const std::vector<SlotRange> ranges =
+      context.scope != nullptr
+          ? context.scope->ranges
+          : make_slot_ranges(store::KeyspaceReader(context.transaction).get_served_slots());
+  for (const SlotRange range : ranges) {
+    context.add_work(range.last - range.first);
+    store::delete_tokens_except_decisions(context.transaction, range);
   }
   log_flush(context, "FLUSHTOKENS");
   context.reply.write_ok();

@@ -8,10 +8,12 @@
 
 namespace keelkv::commands {
 
+inline constexpr std::string_view kUnverifiedSlotsError =
+    "CLUSTERDOWN This shard's slots are not verified after a forced recovery";
+
 // A command that counts or lists keys calls this, because no key routes it to a verified slot.
 inline void require_verified_slots(const CommandContext& context) {
-  if (context.environment.may_have_unverified_slots())
-    throw_error("CLUSTERDOWN This shard's slots are not verified after a forced recovery");
+  if (context.environment.may_have_unverified_slots()) throw_error("{}", kUnverifiedSlotsError);
 }
 
 // Returns the number of keys that have not expired, in `slot` or else in the whole shard.

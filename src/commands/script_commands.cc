@@ -17,7 +17,10 @@ namespace {
 
 using scripting::CompiledScript;
 
-[[noreturn]] void throw_no_script_error() { throw_error("NOSCRIPT No matching script."); }
+[[noreturn]] void throw_no_script_error(const CommandContext& context) {
+  context.environment.count_script_refusal();
+  throw_error("NOSCRIPT No matching script.");
+}
 
 // Returns null unless the shard stores the script, or it is local to this thread.
 const CompiledScript* find_script(CommandContext& context, std::string_view argument) {
@@ -60,16 +63,17 @@ void execute_eval(CommandContext& context) {
 
 template <bool kIsReadOnly>
 void execute_evalsha(CommandContext& context) {
-  if (context.arguments[1].size() != scripting::kShaSize) throw_no_script_error();
+  if (context.arguments[1].size() != scripting::kShaSize) throw_no_script_error(context);
   const auto invocation = ScriptEngine::parse_invocation(context.arguments, kIsReadOnly);
   const CompiledScript* script = find_script(context, context.arguments[1]);
-  if (script == nullptr) throw_no_script_error();
+  if (script == nullptr) throw_no_script_error(context);
   context.environment.get_script_engine().run_script(context, *script, invocation);
 }
 
 void check_space_for_script(const CommandContext& context) {
   if (context.environment.get_log_space_level() != SpaceLevel::kAvailable) {
     context.transaction.mark_refused_write();
+    context.environment.count_script_refusal();
     context.environment.record_refusal(Outcome::kOutOfSpace, kLogSpaceError);
     throw_error("{}", kLogSpaceError);
   }
@@ -105,7 +109,7 @@ void execute_script_exists(CommandContext& context) {
 
 void execute_script_show(CommandContext& context) {
   const CompiledScript* script = find_script(context, context.arguments[2]);
-  if (script == nullptr) throw_no_script_error();
+  if (script == nullptr) throw_no_script_error(context);
   context.reply.write_bulk_string(script->source);
 }
 

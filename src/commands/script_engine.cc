@@ -186,7 +186,7 @@ void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_
       });
   if (command_reply_buffer_.capacity() > kMaxRetainedBufferBytes)
     std::string().swap(command_reply_buffer_);
-  if (sandbox_->is_aborted() || (error && error->message.starts_with(kNonLocalKeyError))) {
+  if (sandbox_->is_aborted() || (error && call.has_used_non_local_key())) {
     context.transaction.roll_back(savepoint);
     context.environment.discard_command_messages();
   }

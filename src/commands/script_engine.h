@@ -14,7 +14,6 @@
 
 namespace keelkv::commands {
 
-// A script that fails with this error is undone, because a slot move can cause it at any time.
 inline constexpr std::string_view kNonLocalKeyError =
     "ERR Script attempted to access a non local key in a cluster node";
 

@@ -24,12 +24,18 @@ std::vector<SlotRange> select_served_ranges(std::string_view encoded_ranges,
   return served_ranges;
 }
 
+[[noreturn]] void refuse_request(const CommandContext& context, Outcome outcome,
+                                 std::string_view error) {
+  context.environment.record_refusal(outcome, error);
+  throw_error("{}", error);
+}
+
 // The executor has applied these limits only to the row of the scoped request.
 void check_write_limits(const CommandSpec& spec, const CommandContext& context) {
   if (spec.has_flag(kDenyOom) && context.environment.is_memory_limit_reached())
-    throw_error("OOM command not allowed when used memory > 'maxmemory'.");
+    refuse_request(context, Outcome::kOutOfSpace, kOutOfMemoryError);
   if (is_refused_for_space(spec, context.environment.get_log_space_level()))
-    throw_error("{}", kLogSpaceError);
+    refuse_request(context, Outcome::kOutOfSpace, kLogSpaceError);
 }
 
 template <bool kMayWriteData>
@@ -41,7 +47,8 @@ void execute_scoped_request(CommandContext& context) {
       spec->may_write() != kMayWriteData) {
     throw_error("ERR '{:.128}' cannot be restricted to slots", arguments[0]);
   }
-  require_verified_slots(context);
+  if (context.environment.may_have_unverified_slots())
+    refuse_request(context, Outcome::kUnavailable, kUnverifiedSlotsError);
   check_write_limits(*spec, context);
   store::KeyspaceReader keyspace(context.transaction);
   const store::KeyspaceReader::UncountedReads uncounted_reads(keyspace);
@@ -54,6 +61,8 @@ void execute_scoped_request(CommandContext& context) {
                                 .environment = context.environment,
                                 .scope = &scope};
   execute_command(*spec, scoped_context);
+  // Without the header, the executor gives the request the outcome of that refusal.
+  if (context.transaction.has_refused_write() && context.reply.has_error_at(position)) return;
 
   std::string header;
   resp::ReplyWriter writer(header);

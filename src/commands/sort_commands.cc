@@ -104,6 +104,7 @@ std::optional<std::string_view> read_by_pattern(CommandContext& context, const S
   if (context.environment.check_permissions(spec, request)) {
     throw_error("ERR BY or GET option of SORT denied due to insufficient ACL permissions.");
   }
+  context.environment.use_pattern_key(name);
   const Key key = context.transaction.open(name);
   if (field_name.empty()) {
     return key.get_type() == ValueType::kString ? std::optional(key.get_string()) : std::nullopt;

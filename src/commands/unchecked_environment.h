@@ -14,8 +14,8 @@ class UncheckedEnvironment : public Base {
 
   bool request_blocking(BlockingRequest /*request*/) final { return false; }
   bool is_blocking_retry() const final { return false; }
-  std::optional<std::string> check_script_command(const CommandSpec& /*spec*/,
-                                                  Arguments /*arguments*/) final {
+  std::optional<ScriptDenial> check_script_command(const CommandSpec& /*spec*/,
+                                                   Arguments /*arguments*/) final {
     return std::nullopt;
   }
   std::optional<std::string> check_permissions(const CommandSpec& /*spec*/,

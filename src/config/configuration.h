@@ -68,7 +68,14 @@ struct ClusterSettings {
 
 // [log]
 struct LogSettings {
+  bool has_local_reads() const { return local_reads && read_mode == ReadMode::kConfirmed; }
+
   ReadMode read_mode = ReadMode::kConfirmed;
+  // On, a site's copy answers unpipelined reads in 0.2 ms instead of 2.3 ms. It is off because
+  // pipelined reads gain nothing, writes through site addresses take 0.4 ms longer, and every write
+  // then depends on the third site's worker. Turn it on for unpipelined clients of endpoints, on
+  // machines with spare CPU time. See journal/local-reads.md.
+  bool local_reads = false;
   Duration lease_duration = 300ms;
   Duration min_lease_duration = 120ms;  // A node whose renewals are on time requests this.
   Duration worker_stall_timeout = 5s;   // A worker that is stalled for longer loses its leases.

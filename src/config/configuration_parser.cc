@@ -33,6 +33,7 @@ void read_log(TableReader& reader, LogSettings& settings) {
                      {{"confirmed", ReadMode::kConfirmed},
                       {"lease", ReadMode::kLease},
                       {"quorum", ReadMode::kQuorum}});
+  reader.read_boolean("local_reads", settings.local_reads);
   Duration lease_duration{};
   reader.read_duration("lease_duration", lease_duration, 50ms);
   if (lease_duration != Duration::zero()) {

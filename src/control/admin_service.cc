@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "base/audit_log.h"
 #include "control/admin_commands.h"
 #include "control/control_node.h"
 
@@ -24,6 +25,25 @@ Result<AdminCall> parse_call(std::string_view frame) {
                     "a peer port has no subcommand {:?} with {} arguments", name, argument_count);
 }
 
+// Returns `call.reply`, preceded by the call's line in the audit log.
+ControlPlane::ReplyCallback make_audited_reply(const AdminCall& call, std::string address) {
+  AuditArguments arguments;
+  for (const std::string& argument : call.arguments) arguments.add_text(argument);
+  return [call, address = std::move(address),
+          list = arguments.format_list()](Result<std::string> json) {
+    const std::string_view error_code =
+        !json && json.error().code == ErrorCode::kTimeout ? "UNCERTAIN" : "ERR";
+    write_audit_line({.user = "",
+                      .address = address,
+                      .result = json ? "ok" : error_code,
+                      .command = call.requester.command,
+                      .arguments = list,
+                      .context = "peer-port"},
+                     AuditClass::kUnlimited);
+    call.reply(std::move(json));
+  };
+}
+
 }  // namespace
 
 void AdminService::accept_channel(std::unique_ptr<io::PeerChannel> channel) {
@@ -43,6 +63,10 @@ void AdminService::handle_frame(std::uint64_t channel_id, std::string_view frame
   Result<AdminCall> call = parse_call(frame);
   if (!call) return send_reply(channel_id, std::unexpected(call.error()));
   call->reply = std::bind_front(&AdminService::send_reply, this, channel_id);
+  if (call->requester.command != "keelkv|status") {
+    call->reply = make_audited_reply(
+        *call, io::format_endpoint(channels_.at(channel_id)->get_remote_endpoint()));
+  }
   node_.confirm_map(kConfirmationTimeout,
                     [this, call = *std::move(call)](bool) { execute_admin_command(node_, call); });
 }

@@ -27,6 +27,8 @@ enum class SharedTableId : std::uint8_t { kUsers, kSettings };
 // These entries of the settings table hold cluster versions. Release 0.2 preserves them there.
 inline constexpr std::string_view kVersionKey = "cluster-version";
 inline constexpr std::string_view kRequiredVersionKey = "required-cluster-version";
+// This has the version before the last upgrade, if that has led to version 4 or later.
+inline constexpr std::string_view kPreviousVersionKey = "previous-cluster-version";
 
 struct NodeRecord {
   std::string name;

@@ -157,6 +157,27 @@ Result<std::array<log::NodeAddress, log::kMemberCount>> choose_system_log_nodes(
   return nodes;
 }
 
+// A data node that has outlived the system log reports its commit LSN to the members of a new one,
+// which then elect no leader.
+Status check_no_earlier_map(const std::vector<NodeRecord>& nodes, const ClusterView& view) {
+  std::vector<std::string_view> names;
+  std::size_t member_count = 0;
+  for (const NodeRecord& node : nodes) {
+    if (!view.is_available(node.name)) continue;
+    member_count += std::ranges::count(view.get_node(node.name).stored_logs, kSystemShardId);
+    const CopyStatus* const map_copy = view.find_copy(node.name, kSystemShardId);
+    if (map_copy != nullptr && map_copy->commit_lsn > 0) names.push_back(node.name);
+  }
+  // With a quorum of members, the map is that of an interrupted or concurrent `init`.
+  if (names.empty() || member_count >= log::kQuorumSize) return {};
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "the system log is missing, but data nodes still have its cluster map ({}); start the log "
+      "nodes with their directories, or, if those are lost, stop all data nodes, which discards "
+      "their keys, start them again, and repeat `keelkv cluster init`",
+      fmt::join(names, ", "));
+}
+
 }  // namespace
 
 ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuration,
@@ -368,6 +389,8 @@ void ControlNode::create_system_log(StatusCallback callback) {
   }
   const auto nodes = choose_system_log_nodes(list_log_nodes(list_nodes()), view_);
   if (!nodes) return callback(std::unexpected(nodes.error()));
+  if (const Status status = check_no_earlier_map(list_nodes(), view_); !status)
+    return callback(status);
   log_client_.get_client().create_log(kSystemShardId, *nodes, std::move(callback));
 }
 

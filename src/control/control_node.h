@@ -10,6 +10,7 @@
 #include "control/control_plane.h"
 #include "control/control_service.h"
 #include "control/copy_fit_monitor.h"
+#include "control/diagnosis.h"
 #include "control/member_lag_monitor.h"
 #include "control/node_queries.h"
 #include "control/peer_connections.h"
@@ -36,6 +37,11 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   const ClusterView& get_view() const { return view_; }
   const config::Configuration& get_configuration() const { return configuration_; }
   const std::string& get_name() const { return self_.name; }
+  const std::string& get_site() const { return self_.site; }
+  ClusterState get_cluster_state() const {
+    return {configuration_,          self_.name,        list_nodes(), get_map(), view_, get_time(),
+            get_unix_milliseconds(), is_map_confirmed()};
+  }
 
   // The nodes of the map, or those of the configuration file until there is a map.
   std::vector<NodeRecord> list_nodes() const;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "control/admin_commands.h"
+#include "control/cluster_metrics.h"
 #include "control/control_node.h"
 #include "control/isolation_detector.h"
 #include "io/thread_pool.h"
@@ -49,6 +50,12 @@ class ControlThread final : public ControlPlane {
                        ReplyCallback callback) override {
     post(execute_admin_command,
          AdminCall{std::move(requester), std::move(arguments), std::move(callback)});
+  }
+
+  void collect_metrics(std::function<void(const io::MetricSet&)> callback) override {
+    loop_.post([this, callback = std::move(callback)] {
+      callback(collect_cluster_metrics(node_.get_cluster_state(), node_.get_site()));
+    });
   }
 
   void submit_request(ControllerRequest request, RequestCallback callback) override {

@@ -24,6 +24,10 @@ class LeaseTable;
 class WitnessStore;
 }  // namespace keelkv::log
 
+namespace keelkv::io {
+class MetricSet;
+}
+
 namespace keelkv::shard {
 class Shard;
 }
@@ -120,6 +124,9 @@ class ControlPlane {
   // Executes the subcommand of KEELKV that `requester` names. `arguments` follow the subcommand.
   virtual void execute_command(Requester requester, std::vector<std::string> arguments,
                                ReplyCallback callback) = 0;
+
+  // See collect_cluster_metrics(). It sends no message.
+  virtual void collect_metrics(std::function<void(const io::MetricSet&)> callback) = 0;
 
   // See SystemShard::submit_request.
   virtual void submit_request(ControllerRequest request, RequestCallback callback) = 0;

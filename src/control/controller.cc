@@ -38,7 +38,7 @@ void log_planned_change(const ClusterMap& map, const MapChange& change) {
   };
   const auto log_member_move = [](const LogRecord& log) {
     if (log.incoming_node.empty()) return;
-    log_info("controller: moving a member of log {} to {}", log.id, log.incoming_node);
+    log_info("controller: moving a log member of shard {} to {}", log.id, log.incoming_node);
   };
   const auto log_removal = [](const EraseNode& erase) {
     log_info("controller: node {} has left the cluster", erase.name);
@@ -210,8 +210,8 @@ log::LogClient::StatusCallback Controller::begin_operation(const LogOperation& o
     self.running_operations_.erase(operation);
     const auto& [id, node] = operation;
     if (!status) {
-      log_warning("controller: cannot {} log {} yet: {}", node.empty() ? "create" : "delete", id,
-                  status.error().message);
+      log_warning("controller: cannot {} the log of shard {} yet: {}",
+                  node.empty() ? "create" : "delete", id, status.error().message);
     } else if (node.empty()) {
       self.created_logs_.insert(id);
       self.schedule_step();

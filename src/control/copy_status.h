@@ -22,6 +22,27 @@ enum class CopyRole : std::uint8_t {
 inline constexpr Duration kMinReportedClockOffset = 500ms;
 
 // Holds what a worker reports about one shard copy. Data nodes exchange these.
+struct ReportedCause {
+  ShardId shard = 0;
+  Lsn lsn = 0;
+
+  bool operator==(const ReportedCause&) const = default;
+};
+
+// Describes the transactions across shards. Only a primary reports more than the first two counts.
+struct TransactionStatus {
+  std::uint64_t lock_wait_count = 0;  // This many requests have waited for a lock.
+  std::uint64_t conflict_count = 0;   // This many attempts have met an older one, and were retried.
+  std::uint64_t lock_count = 0;
+  std::uint64_t decision_count = 0;
+  Duration oldest_lock_age{};
+  Duration oldest_decision_age{};
+  // These are the highest shard::Causes of the shards that have lately had no primary, as of then.
+  std::vector<ReportedCause> causes;
+
+  bool operator==(const TransactionStatus&) const = default;
+};
+
 struct CopyStatus {
   ShardId shard_id = 0;
   CopyRole role = CopyRole::kLoading;
@@ -69,6 +90,7 @@ struct CopyStatus {
   std::uint64_t committed_digest = 0;
   bool was_commit_primary = false;  // This copy was the primary of `commit_epoch`.
   CopyLoad load;
+  TransactionStatus transactions;
 
   // Unlike `memory_bytes`, this is about equal in all copies that have the same data.
   std::uint64_t get_uncompressed_bytes() const { return memory_bytes + saved_bytes; }

@@ -21,12 +21,13 @@ namespace {
 
 using config::NodeRole;
 using log::MemberHealth;
+using enum Severity;
 
 constexpr std::size_t kMaxListedNames = 8;
 constexpr std::chrono::days kCertificateWarningPeriod(14);
 
-// The nodes or shards that have one problem, by its message and advice.
-using ProblemGroups = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
+// The nodes or shards that have one problem.
+using ProblemGroups = std::map<Problem, std::vector<std::string>>;
 
 // Returns, for example, "shards 1, 2".
 std::string describe_group(std::string_view noun, std::span<const std::string> names) {
@@ -78,7 +79,8 @@ class Diagnosis {
       add_problem("the data is of an earlier release, and its upgrade needs every log node",
                   names.empty() ? "wait"
                                 : fmt::format("start {}, on an empty directory if its disk is lost",
-                                              fmt::join(names, ", ")));
+                                              fmt::join(names, ", ")),
+                  kCritical);
     } else if (state_.map.is_initialized()) {
       check_reporting_node();
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
@@ -100,22 +102,25 @@ class Diagnosis {
   }
 
  private:
-  void add_problem(std::string message, std::string advice) {
-    problems_.push_back({std::move(message), std::move(advice)});
+  void add_problem(std::string message, std::string advice, Severity severity = kWarning) {
+    problems_.push_back({std::move(message), std::move(advice), severity});
   }
 
-  void add_node_problem(const std::string& node, std::string message, std::string advice) {
-    node_problems_[{std::move(message), std::move(advice)}].push_back(node);
+  void add_node_problem(const std::string& node, std::string message, std::string advice,
+                        Severity severity = kWarning) {
+    node_problems_[{std::move(message), std::move(advice), severity}].push_back(node);
   }
 
-  void add_shard_problem(ShardId id, std::string message, std::string advice) {
-    shard_problems_[{std::move(message), std::move(advice)}].push_back(
+  void add_shard_problem(ShardId id, std::string message, std::string advice,
+                         Severity severity = kWarning) {
+    shard_problems_[{std::move(message), std::move(advice), severity}].push_back(
         id == kSystemShardId ? "system" : std::to_string(id));
   }
 
   void add_groups(std::string_view noun, const ProblemGroups& groups) {
     for (const auto& [problem, names] : groups) {
-      add_problem(describe_group(noun, names) + ": " + problem.first, problem.second);
+      add_problem(describe_group(noun, names) + ": " + problem.message, problem.advice,
+                  problem.severity);
     }
   }
 
@@ -155,7 +160,8 @@ class Diagnosis {
   void check_slot_owners() {
     if (list_unverified_slots(state_.map, view_).all() && state_.map.shards.size() > 1) {
       add_problem("the shards that were recovered by force serve no keys yet",
-                  "recover the other shards or wait for them, because slots may have moved there");
+                  "recover the other shards or wait for them, because slots may have moved there",
+                  kCritical);
     }
     // During a resharding, the map and the primaries' reports are not from the same moment.
     if (is_resharding(state_.map)) return;
@@ -233,7 +239,7 @@ class Diagnosis {
     const std::string& name = state_.reporting_node;
     if (!state_.is_map_confirmed) {
       add_node_problem(name, "it cannot confirm that its users are current, and serves no data",
-                       "reconnect it to the log nodes of the system shard");
+                       "reconnect it to the log nodes of the system shard", kCritical);
     }
     const NodeRecord* recorded = state_.map.find_node(name);
     if (recorded == nullptr) {
@@ -254,10 +260,12 @@ class Diagnosis {
     if (std::ranges::none_of(view_.nodes, stores_logs)) {
       return add_problem("no reachable log node stores the cluster map",
                          "for a new cluster, start every node and run `keelkv cluster init`; "
-                         "otherwise start the log nodes with their directories");
+                         "otherwise start the log nodes with their directories",
+                         kCritical);
     }
     add_problem("this node has not read the cluster map",
-                "wait for the system shard, or repeat an interrupted `keelkv cluster init`");
+                "wait for the system shard, or repeat an interrupted `keelkv cluster init`",
+                kCritical);
     check_log(kSystemShardId);
   }
 
@@ -290,7 +298,7 @@ class Diagnosis {
                      remaining <= 0ms
                          ? "a TLS certificate has expired"
                          : fmt::format("a TLS certificate expires in {} hours", remaining / 1h),
-                     "replace it and send SIGHUP");
+                     "replace it and send SIGHUP", remaining <= 0ms ? kCritical : kWarning);
   }
 
   void check_node(const NodeRecord& node) {
@@ -309,7 +317,8 @@ class Diagnosis {
       add_node_problem(node.name,
                        "keeps quarantined writes that their shards have lost, and that may have "
                        "been acknowledged",
-                       "run `keelkv quarantine export --discard`, and reapply what is needed");
+                       "run `keelkv quarantine export --discard`, and reapply what is needed",
+                       kCritical);
     }
     if (view.responds_slowly) {
       add_node_problem(node.name,
@@ -344,7 +353,8 @@ class Diagnosis {
     if (is_log_deleted(state_.map, view_, shard.id)) {
       return add_shard_problem(shard.id, "no primary, and none of its log nodes has its log",
                                "if a resharding has removed it, erase it with `keelkv cluster "
-                               "force-recover --shard`; otherwise restore a backup");
+                               "force-recover --shard`; otherwise restore a backup",
+                               kCritical);
     }
     for (const CopyRecord& copy : shard.copies) {
       if (view_.get_node(copy.node).is_reachable &&
@@ -377,7 +387,8 @@ class Diagnosis {
                                     "applied",
                                     copy->commit_loss.discarded.lsn, node),
                         "look for them with `keelkv quarantine list` and in the backup; restarting "
-                        "that data node clears this report");
+                        "that data node clears this report",
+                        kCritical);
     }
     const std::vector<log::MemberStatus> members = list_log_members(view_, id);
     const auto conflicting = std::ranges::find_if(members, &log::MemberStatus::has_conflicting_log);
@@ -387,7 +398,8 @@ class Diagnosis {
           fmt::format("no primary; {} has the log of another forced recovery than another member",
                       conflicting->node.name),
           "start every member. If that does not help, stop the log nodes of the earlier recovery, "
-          "restart the data nodes, and see `keelkv cluster force-recover`");
+          "restart the data nodes, and see `keelkv cluster force-recover`",
+          kCritical);
     }
     if (!view_.find_primary(id)) return explain_missing_primary(id, members);
     const auto missing_member =
@@ -399,7 +411,8 @@ class Diagnosis {
             id,
             fmt::format("writes wait until the log member on {} has caught up", member.node.name),
             fmt::format("start or reconnect {}, or wait; neither loses a write",
-                        missing_member->node.name));
+                        missing_member->node.name),
+            kCritical);
       }
       if (is_member_lagging(view_, id, member)) {
         add_shard_problem(id, fmt::format("the log member on {} is far behind", member.node.name),
@@ -418,7 +431,8 @@ class Diagnosis {
 
   void explain_missing_primary(ShardId id, const std::vector<log::MemberStatus>& members) {
     if (view_.list_copies(id).empty()) {
-      return add_shard_problem(id, "no primary, and no reachable copy", "start a data node");
+      return add_shard_problem(id, "no primary, and no reachable copy", "start a data node",
+                               kCritical);
     }
     std::vector<std::string> descriptions;
     std::map<MemberHealth, std::vector<std::string>> nodes;
@@ -473,7 +487,7 @@ class Diagnosis {
           required_nodes.front());
     }
     add_shard_problem(id, fmt::format("no primary; log members: {}", fmt::join(descriptions, ", ")),
-                      advice);
+                      advice, kCritical);
   }
 
   const ClusterState& state_;
@@ -559,6 +573,10 @@ std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId
     if (!view.is_available(member.node.name)) member.health = MemberHealth::kUnreachable;
   }
   return members;
+}
+
+std::string_view get_severity_name(Severity severity) {
+  return severity == kCritical ? "critical" : "warning";
 }
 
 std::string_view get_health_name(MemberHealth health) {

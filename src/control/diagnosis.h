@@ -21,9 +21,15 @@ struct ClusterState {
   bool is_map_confirmed = true;  // The reporting node holds its lease on the users.
 };
 
+// A critical problem makes requests fail now, or has lost data.
+enum class Severity : std::uint8_t { kWarning, kCritical };
+
 struct Problem {
   std::string message;
   std::string advice;
+  Severity severity = Severity::kWarning;
+
+  auto operator<=>(const Problem&) const = default;
 };
 
 // Nodes or shards with the same problem share one entry.
@@ -40,6 +46,7 @@ bool needs_forced_recovery(const ClusterState& state, ShardId shard_id);
 // count as voting.
 std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId shard_id);
 
+std::string_view get_severity_name(Severity severity);
 std::string_view get_health_name(log::MemberHealth health);
 
 }  // namespace keelkv::control

@@ -15,6 +15,9 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kDataNodeTimeout = 1s;
 // A node reconnects to the log nodes, and has their status, within this time.
 constexpr Duration kLogStatusDelay = 3s;
+// Log nodes that answer at once take less than this. It is below the timeout of every request that
+// must wait for a round.
+constexpr Duration kPromptLogStatusDelay = 700ms;
 constexpr std::size_t kMaxTargetCount = 64;
 
 // Returns whether the log nodes of two sites have last reported another cluster than `map`'s.
@@ -141,7 +144,7 @@ void MapConfirmer::account_for_missed_time(const std::map<std::string, Monotonic
 void MapConfirmer::handle_log_end(const log::LogEnd& log_end) {
   account_for_missed_time(log_end.node_times);
   const Result<log::Position>& end = log_end.position;
-  has_log_quorum_ = end.has_value();
+  if (std::exchange(has_log_quorum_, end.has_value())) quorum_loss_time_ = last_round_.start_time;
   if (end) {
     last_log_end_ = *end;
     return finish_query(*end);
@@ -158,11 +161,13 @@ void MapConfirmer::handle_log_end(const log::LogEnd& log_end) {
 }
 
 // Nodes that return together after their leases have ended may be left over from an earlier
-// cluster, which only the log nodes can tell them.
+// cluster, which only the log nodes can tell them. If their clocks were stopped, they still have
+// their leases, and notice only that the log nodes have closed their connections.
 bool MapConfirmer::awaits_log_status() {
   const MonotonicTime now = host_.get_time();
-  if (confirmed_round_.number == 0 || now < confirmed_round_.start_time + kUserLeaseDuration)
-    return false;
+  if (confirmed_round_.number == 0) return false;
+  if (now < confirmed_round_.start_time + kUserLeaseDuration)
+    return now < quorum_loss_time_ + kPromptLogStatusDelay;
   // An earlier majority may have been lost again before this node had reached a log node.
   if (now - std::exchange(last_majority_time_, now) > kUserLeaseDuration / 2)
     first_majority_time_ = now;

@@ -69,6 +69,8 @@ class MapConfirmer {
   Round last_round_;
   bool is_query_running_ = false;
   bool has_log_quorum_ = false;
+  // While `has_log_quorum_` is false, this is the start of the first round without a quorum.
+  MonotonicTime quorum_loss_time_ = MonotonicTime::min();
   std::optional<log::Position> last_log_end_;
   // This is the newest round that waits for each position.
   std::map<log::Position, Round> targets_;

@@ -71,13 +71,16 @@ KEELKV_MAP_STRUCT(control::SlotLoad, SlotLoad, slots, accesses_per_second);
 KEELKV_MAP_STRUCT(control::NamedLoad, NamedLoad, name, accesses_per_second);
 KEELKV_MAP_STRUCT(control::CopyLoad, CopyLoad, worker_index, is_worker_saturated, slots, keys,
                   users);
+KEELKV_MAP_STRUCT(control::ReportedCause, ReportedCause, shard, lsn);
+KEELKV_MAP_STRUCT(control::TransactionStatus, TransactionStatus, lock_wait_count, conflict_count,
+                  lock_count, decision_count, oldest_lock_age, oldest_decision_age, causes);
 KEELKV_MAP_STRUCT(control::CopyStatus, CopyStatus, shard_id, role, epoch, applied_lsn, commit_lsn,
                   snapshot_lsn, trim_lsn, snapshot_time, log_bytes, key_count, memory_bytes,
                   command_count, commit_latency_p99, load_percent, is_taking_snapshot, log_members,
                   owned_slots, finished_move_id, problem, has_primary_diverged, commands_per_second,
                   is_stalled, latest_import_move_id, commit_loss, wrong_clocks, last_change_lsn,
                   used_view_mask, is_forwarding, saved_bytes, commit_epoch, snapshot_epoch,
-                  log_lineage, committed_digest, was_commit_primary, load);
+                  log_lineage, committed_digest, was_commit_primary, load, transactions);
 KEELKV_MAP_STRUCT(control::StatusSubscription, StatusSubscription, level);
 KEELKV_MAP_STRUCT(control::FailureReport, FailureReport, nodes);
 KEELKV_MAP_STRUCT(log::PathDelay, PathDelay, node, site, sustained, peak, typical, usual_peak);

@@ -109,6 +109,18 @@ CopyStatus summarize_copies(const ClusterView& view, ShardId shard_id) {
   return summary;
 }
 
+Json describe_transactions(const TransactionStatus& status) {
+  Json causes = Json::array();
+  for (const auto& [shard, lsn] : status.causes) causes.push_back({{"shard", shard}, {"lsn", lsn}});
+  return {{"lock_count", status.lock_count},
+          {"decision_count", status.decision_count},
+          {"oldest_lock_age_seconds", to_seconds(status.oldest_lock_age)},
+          {"oldest_decision_age_seconds", to_seconds(status.oldest_decision_age)},
+          {"lock_wait_count", status.lock_wait_count},
+          {"conflict_count", status.conflict_count},
+          {"causes", std::move(causes)}};
+}
+
 Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
   const CopyStatus summary = summarize_copies(state.view, shard.id);
   Json json = {{"id", shard.id},
@@ -130,6 +142,7 @@ Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
   json["log_bytes"] = summary.log_bytes;
   json["commands_per_second"] = summary.commands_per_second;
   json["commit_latency_p99_ms"] = to_milliseconds(summary.commit_latency_p99);
+  json["transactions"] = describe_transactions(summary.transactions);
   json["is_taking_snapshot"] = summary.is_taking_snapshot;
   json["snapshot_age_seconds"] = nullptr;
   if (summary.snapshot_time != 0) {
@@ -185,7 +198,9 @@ std::string make_status_report(const ClusterState& state) {
     report["shards"].push_back(describe_shard(state, shard));
   }
   for (const Problem& problem : find_problems(state)) {
-    report["problems"].push_back({{"message", problem.message}, {"advice", problem.advice}});
+    report["problems"].push_back({{"message", problem.message},
+                                  {"advice", problem.advice},
+                                  {"severity", get_severity_name(problem.severity)}});
   }
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -21,13 +21,11 @@ Backend::Backend() : epoll_(create_epoll()) {}
 
 Backend::~Backend() = default;
 
-void Backend::enable_urgent_polling() { urgent_epoll_ = create_epoll(); }
-
-bool Backend::wait_for_epoll(const FileDescriptor& epoll, Duration timeout) {
+bool Backend::wait_for_events(Duration timeout) {
   const timespec limit{timeout / 1s, (timeout % 1s).count()};
-  event_count_ = epoll_pwait2(epoll.get(), events_.data(), events_.size(), &limit, nullptr);
+  event_count_ = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &limit, nullptr);
   // A stopped process that continues gets EINTR, with input waiting.
-  if (event_count_ < 0 && errno == EINTR) return wait_for_epoll(epoll, {});
+  if (event_count_ < 0 && errno == EINTR) return wait_for_events({});
   KEELKV_CHECK(event_count_ >= 0, "epoll_pwait2 failed with errno {}", errno);
   return event_count_ > 0;
 }
@@ -41,24 +39,13 @@ void Backend::dispatch_events() {
 
 int Backend::add_watcher(Watcher& watcher) {
   epoll_event event{.events = watcher.events_, .data = {.ptr = &watcher}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, watcher.descriptor_, &event) != 0) return errno;
-  if (!watcher.is_urgent_ || !urgent_epoll_.is_valid() ||
-      epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, watcher.descriptor_, &event) == 0) {
-    return 0;
-  }
-  const int error_number = errno;
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, watcher.descriptor_, &event);
-  return error_number;
+  return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, watcher.descriptor_, &event) == 0 ? 0 : errno;
 }
 
 void Backend::update_watcher(int operation, Watcher& watcher) {
   epoll_event event{.events = watcher.events_, .data = {.ptr = &watcher}};
-  const auto update_epoll = [&](const FileDescriptor& epoll) {
-    KEELKV_CHECK(epoll_ctl(epoll.get(), operation, watcher.descriptor_, &event) == 0,
-                 "epoll_ctl operation {} failed with errno {}", operation, errno);
-  };
-  update_epoll(epoll_);
-  if (watcher.is_urgent_ && urgent_epoll_.is_valid()) update_epoll(urgent_epoll_);
+  KEELKV_CHECK(epoll_ctl(epoll_.get(), operation, watcher.descriptor_, &event) == 0,
+               "epoll_ctl operation {} failed with errno {}", operation, errno);
   if (operation != EPOLL_CTL_DEL) return;
   for (epoll_event& pending : std::span(events_.data(), event_count_)) {
     if (pending.data.ptr == &watcher) pending.data.ptr = nullptr;

@@ -26,15 +26,10 @@ class Backend {
   ~Backend();
 
   // Waits at most `timeout` and returns whether there are events. Runs no callback.
-  bool wait_for_events(Duration timeout) { return wait_for_epoll(epoll_, timeout); }
+  bool wait_for_events(Duration timeout);
   void dispatch_events();
   // This is valid between a wait and its dispatch.
   bool may_have_unreported_events() const { return event_count_ == kMaxEventsPerIteration; }
-
-  // Permits wait_for_urgent_events(). Call it before any watcher exists.
-  void enable_urgent_polling();
-  // Acts like wait_for_events() for the urgent watchers alone.
-  bool wait_for_urgent_events(Duration timeout) { return wait_for_epoll(urgent_epoll_, timeout); }
 
   // These send the output of sockets passed to schedule_flush(), and run no callback.
   void flush_sockets();
@@ -65,10 +60,7 @@ class Backend {
   // Bounds an iteration's length, and so the delay before its output is sent.
   static constexpr int kMaxEventsPerIteration = 128;
 
-  bool wait_for_epoll(const FileDescriptor& epoll, Duration timeout);
-
   FileDescriptor epoll_;
-  FileDescriptor urgent_epoll_;  // An urgent watcher is in both sets.
   const std::unique_ptr<char[]> receive_buffer_ =
       std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
   SocketWaitSampler socket_wait_sampler_;

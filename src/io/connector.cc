@@ -68,7 +68,7 @@ void Connector::start_next_attempt() {
     finish_attempt(attempt, error_number);
   };
   attempt->watcher.emplace(loop_.get_backend(), attempt->socket.get(), EPOLLOUT, handle_result,
-                           /*is_urgent=*/false, Watcher::Failure::kReport);
+                           Watcher::Failure::kReport);
   if (const int error_number = attempt->watcher->get_error_number())
     finish_attempt(attempt, error_number);
 }

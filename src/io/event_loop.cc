@@ -11,11 +11,6 @@
 namespace keelkv::io {
 namespace {
 
-// A poll of the urgent streams costs about a microsecond.
-constexpr Duration kUrgentPollInterval = 40us;
-// An iteration stops polling the urgent streams after it has served them for this long. Their input
-// may never end, and timers and ordinary input wait for the next iteration.
-constexpr Duration kMaxUrgentDuration = 10ms;
 // A worker's loop sends for at most this multiple of the time that the iteration spent on input,
 // but for at least kMinSendDuration. Otherwise clients that wait for their replies form one group,
 // which is read, committed and answered in turn while the other stages idle
@@ -78,15 +73,17 @@ void IterationHook::schedule_next_iteration() {
   loop_.next_iteration_hooks_.push_back(*this);
 }
 
+void BatchHook::schedule() {
+  if (!is_linked()) loop_.batch_hooks_.push_back(*this);
+}
+
 EventLoop::EventLoop(const EventLoopOptions& options)
     : options_(options),
       mailbox_(std::make_shared<Mailbox>()),
       backend_(std::make_unique<Backend>()) {
-  if (options.should_poll_urgent_streams) backend_->enable_urgent_polling();
   // It is edge-triggered, so the counter need not be read.
-  wake_watcher_ = std::make_unique<Watcher>(
-      *backend_, mailbox_->wake_event_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {},
-      /*is_urgent=*/true);
+  wake_watcher_ = std::make_unique<Watcher>(*backend_, mailbox_->wake_event_.get(),
+                                            EPOLLIN | EPOLLET, [](std::uint32_t) {});
 }
 
 EventLoop::~EventLoop() {
@@ -131,7 +128,6 @@ void EventLoop::flush_urgent_streams() { backend_->flush_urgent_sockets(); }
 void EventLoop::run_iteration(MonotonicTime deadline) {
   ++iteration_index_;
   flushed_count_ = 0;
-  urgent_duration_ = {};
   hooks_.splice(hooks_.end(), next_iteration_hooks_);
   const bool is_idle = !wait_for_events(deadline) && hooks_.empty() && !mailbox_->has_tasks_ &&
                        backend_->get_unflushed_count() == 0;
@@ -148,6 +144,7 @@ void EventLoop::run_iteration(MonotonicTime deadline) {
   run_posted_tasks();
   run_timers();
   run_hooks();
+  run_batch_hooks(is_idle && !background_scheduler_.has_jobs());
   finish_phase(statistics_.execute_duration);
   // What arrives during the sends has not been left over, although it waits for the next iteration.
   const bool has_input_left = has_unreported_events || !next_iteration_hooks_.empty();
@@ -180,8 +177,8 @@ bool EventLoop::wait_for_events(MonotonicTime deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->deadline_);
   MonotonicTime now = MonotonicClock::now();
   Duration timeout{};
-  if (hooks_.empty() && !backend_->has_pending_work() && now >= busy_poll_deadline_ &&
-      !background_scheduler_.has_jobs()) {
+  if (hooks_.empty() && batch_hooks_.empty() && !backend_->has_pending_work() &&
+      now >= busy_poll_deadline_ && !background_scheduler_.has_jobs()) {
     mailbox_->is_sleeping_ = true;
     if (!mailbox_->has_tasks_) timeout = std::clamp<Duration>(deadline - now, {}, 1h);
   }
@@ -194,7 +191,6 @@ bool EventLoop::wait_for_events(MonotonicTime deadline) {
   }
   busy_since_.store(now, std::memory_order_relaxed);
   if (core_pinner_) core_pinner_->update(now, statistics_.idle_duration, wakeup_count_);
-  urgent_poll_time_ = now;
   if (!has_events) return false;
   ++wakeup_count_;
   busy_poll_deadline_ = now + choose_poll_duration(options_, core_pinner_.get());
@@ -238,29 +234,37 @@ void EventLoop::run_hooks() {
   }
 }
 
-// Sending takes most of a busy iteration. Replies that urgent input releases meanwhile need not
-// wait for the next iteration, and often share a send with their stream's other output.
+void EventLoop::run_batch_hooks(bool is_idle) {
+  if (batch_hooks_.empty()) return;
+  const MonotonicTime now = MonotonicClock::now();
+  decltype(batch_hooks_) due_hooks;
+  for (auto next = batch_hooks_.begin(); next != batch_hooks_.end();) {
+    const auto hook = next++;
+    // A clock that has stopped must not hold the output for ever.
+    const Duration age = now - hook->last_call_time_;
+    if (is_idle || age >= hook->interval_ || age <= Duration::zero())
+      due_hooks.splice(due_hooks.end(), batch_hooks_, hook);
+  }
+  while (!due_hooks.empty()) {
+    BatchHook& hook = due_hooks.front();
+    hook.unlink();
+    hook.last_call_time_ = now;
+    hook.callback_();
+    run_hooks();
+    backend_->flush_urgent_sockets();
+  }
+}
+
 void EventLoop::send_output(Duration max_duration) {
-  if (!options_.should_poll_urgent_streams) {
+  if (!options_.should_limit_sending) {
     backend_->flush_sockets();
     return backend_->notify_sockets();
   }
   backend_->flush_urgent_sockets();
-  MonotonicTime now = MonotonicClock::now();
-  for (MonotonicTime deadline = now + max_duration; now < deadline; now = MonotonicClock::now()) {
-    if (now - urgent_poll_time_ >= kUrgentPollInterval && urgent_duration_ < kMaxUrgentDuration) {
-      urgent_poll_time_ = now;
-      if (backend_->wait_for_urgent_events({})) {
-        backend_->dispatch_events();
-        run_hooks();
-        backend_->flush_urgent_sockets();
-        const Duration duration = MonotonicClock::now() - now;
-        deadline += duration;
-        urgent_duration_ += duration;
-      }
-    }
-    if (!backend_->flush_next_socket()) break;
+  const MonotonicTime deadline = MonotonicClock::now() + max_duration;
+  while (backend_->flush_next_socket()) {
     ++flushed_count_;
+    if (MonotonicClock::now() >= deadline) break;
   }
   backend_->notify_sockets();
 }
@@ -269,6 +273,7 @@ void EventLoop::run_background_jobs(bool is_idle) {
   while (std::exchange(is_idle, false) ? background_scheduler_.run_idle_quantum()
                                        : background_scheduler_.run_guaranteed_quantum()) {
     run_hooks();
+    run_batch_hooks(/*is_idle=*/false);
     send_output(kMinSendDuration);
   }
 }

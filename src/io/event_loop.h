@@ -3,7 +3,7 @@
 // own included.
 //
 // This file defines an iteration: wait for I/O and run its handlers; run posted tasks; run due
-// timers; run scheduled hooks; send the output of streams; run background jobs.
+// timers; run scheduled hooks and due batch hooks; send the output of streams; run background jobs.
 #pragma once
 
 #include <atomic>
@@ -104,6 +104,28 @@ class IterationHook : public boost::intrusive::list_base_hook<
   bool is_for_next_iteration_ = false;
 };
 
+// Calls `callback` to send what has accumulated for peers. A busy loop calls it at most once for
+// each `interval`, however short its iterations are. A loop without other work calls it at once.
+// See journal/peer-batches.md.
+class BatchHook : public boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  BatchHook(EventLoop& loop, Duration interval, std::function<void()> callback)
+      : loop_(loop), interval_(interval), callback_(std::move(callback)) {}
+  BatchHook(const BatchHook&) = delete;
+  BatchHook& operator=(const BatchHook&) = delete;
+
+  void schedule();
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  const Duration interval_;
+  std::function<void()> callback_;
+  MonotonicTime last_call_time_;
+};
+
 // Pinned threads leave this part of a process's cores to interrupts and to its other threads.
 inline constexpr double kSharedCoreFraction = 0.25;
 
@@ -115,17 +137,16 @@ struct EventLoopOptions {
   double shared_core_fraction = kSharedCoreFraction;
   // Takes the place of a shorter busy_poll_duration while the thread has a core of its own.
   Duration pinned_poll_duration{};
-  // If set, the loop also reads the urgent streams between the sends to other streams and between
-  // background jobs. Hooks can then run several times in one iteration.
-  bool should_poll_urgent_streams = false;
+  // If set, the loop reads its input again before it has sent to many ordinary streams.
+  bool should_limit_sending = false;
 };
 
 // These are totals since the loop's construction.
 struct LoopStatistics {
   Duration idle_duration{};     // The loop slept, or polled in vain.
   Duration receive_duration{};  // It ran I/O handlers.
-  Duration execute_duration{};  // It ran tasks, timers and hooks.
-  Duration send_duration{};     // It sent output, and served the urgent streams in between.
+  Duration execute_duration{};  // It ran tasks, timers and hooks, and sent their batches.
+  Duration send_duration{};     // It sent the output that no batch hook had sent.
   Duration background_duration{};
   // This is the integral over time of the loop's delay, which is how long it needs to serve every
   // ready stream once. The unit is square seconds.
@@ -174,6 +195,7 @@ class EventLoop {
   Backend& get_backend() { return *backend_; }
 
  private:
+  friend class BatchHook;
   friend class IterationHook;
   friend class Timer;
 
@@ -186,6 +208,7 @@ class EventLoop {
   void run_posted_tasks();
   void run_timers();
   void run_hooks();
+  void run_batch_hooks(bool is_idle);
   void send_output(Duration max_duration);
   void record_delay(MonotonicTime start_time, MonotonicTime end_time, bool has_input_left);
   void run_background_jobs(bool is_idle);
@@ -194,6 +217,7 @@ class EventLoop {
   boost::intrusive::multiset<Timer, ConstantTimeSize> timers_;
   HookList hooks_;
   HookList next_iteration_hooks_;
+  boost::intrusive::list<BatchHook, ConstantTimeSize> batch_hooks_;
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Backend> backend_;
   std::unique_ptr<class Watcher> wake_watcher_;
@@ -203,8 +227,6 @@ class EventLoop {
   MonotonicTime busy_poll_deadline_;
   std::unique_ptr<CorePinner> core_pinner_;
 
-  MonotonicTime urgent_poll_time_;
-  Duration urgent_duration_{};  // The running iteration has served urgent polls for this long.
   // Every iteration since this time has left input unread or unexecuted.
   MonotonicTime backlog_start_time_ = MonotonicTime::max();
   std::size_t flushed_count_ = 0;  // The running iteration has sent to this many ordinary streams.

@@ -98,6 +98,7 @@ class PeerChannel final : private StreamHandler {
     is_input_paused_ = true;
     stream_.release(std::move(callback));
   }
+  Endpoint get_remote_endpoint() const { return stream_.get_remote_endpoint(); }
   void pause_input();
   void resume_input();
   // A channel whose idle check is disabled sends no pings, and does not notice a silent peer.

@@ -259,7 +259,7 @@ void Socket::update_receiving() {
   } else {
     watcher_.emplace(
         backend_, get_descriptor(), events,
-        [this](std::uint32_t ready_events) { handle_events(ready_events); }, is_urgent(),
+        [this](std::uint32_t ready_events) { handle_events(ready_events); },
         Watcher::Failure::kReport);
     if (const int error_number = watcher_->get_error_number()) fail(error_number, "epoll_ctl");
   }
@@ -322,7 +322,9 @@ void Socket::handle_peer_close_while_paused() {
 }
 
 void Socket::handle_received(std::string_view bytes) {
-  if (should_close_after_flush_) return;
+  // A closing TLS stream must finish its handshake, or it could never send its queued output.
+  if (should_close_after_flush_ && !is_handshake_running_ && (!tls_ || tls_->is_established()))
+    return;
   if (is_handshake_running_) {
     waiting_ciphertext_.append(bytes);
   } else if (tls_ && !is_urgent_ && !tls_->is_established()) {
@@ -406,6 +408,11 @@ void Socket::notify_handler() {
   // The handler gets the buffered input before its end.
   if (is_active() && !should_present_input_ && std::exchange(should_report_end_of_input_, false) &&
       !should_close_after_flush_ && !handler_->handle_end_of_input()) {
+    close({ErrorCode::kUnavailable, "connection closed by the peer"});
+  }
+  // The handler of a closing stream is not told of the end of input, which ends the handshake.
+  if (is_active() && should_close_after_flush_ && has_input_ended() && tls_ &&
+      !tls_->is_established()) {
     close({ErrorCode::kUnavailable, "connection closed by the peer"});
   }
   if (is_active() && release_callback_) {

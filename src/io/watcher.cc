@@ -26,12 +26,8 @@ FileDescriptor open_signal_descriptor(std::initializer_list<int> signals) {
 }  // namespace
 
 Watcher::Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback,
-                 bool is_urgent, Failure failure)
-    : backend_(backend),
-      descriptor_(descriptor),
-      events_(events),
-      is_urgent_(is_urgent),
-      callback_(std::move(callback)) {
+                 Failure failure)
+    : backend_(backend), descriptor_(descriptor), events_(events), callback_(std::move(callback)) {
   error_number_ = backend_.add_watcher(*this);
   KEELKV_CHECK(error_number_ == 0 || failure == Failure::kReport,
                "EPOLL_CTL_ADD failed with errno {}", error_number_);

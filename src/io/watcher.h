@@ -20,9 +20,8 @@ class Watcher {
   // Selects what happens if the kernel cannot watch another descriptor.
   enum class Failure : std::uint8_t { kAbort, kReport };
 
-  // `is_urgent`: see EventLoopOptions::should_poll_urgent_streams.
   Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback,
-          bool is_urgent = false, Failure failure = Failure::kAbort);
+          Failure failure = Failure::kAbort);
   Watcher(const Watcher&) = delete;
   Watcher& operator=(const Watcher&) = delete;
   ~Watcher();
@@ -37,7 +36,6 @@ class Watcher {
   Backend& backend_;
   const int descriptor_;
   std::uint32_t events_;
-  const bool is_urgent_;
   Callback callback_;
   int error_number_ = 0;
 };

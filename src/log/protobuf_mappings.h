@@ -22,7 +22,7 @@ KEELKV_MAP_STRUCT(log::RemainingMember, RemainingMember, node_name, tie_breaker)
 KEELKV_MAP_STRUCT(log::Exclusion, Exclusion, members);
 KEELKV_MAP_STRUCT(log::AcceptorState, AcceptorState, promised_epoch, promised_proposer, membership,
                   voting_incarnation, voting_generation, followed_epoch, is_damaged,
-                  reported_commit, exclusion, exclusion_commit_epoch);
+                  reported_commit, exclusion, exclusion_commit_epoch, read_promise_epoch);
 KEELKV_MAP_STRUCT(log::ConfirmerId, ConfirmerId, run_id, connection);
 KEELKV_MAP_STRUCT(log::LeaseStatus, LeaseStatus, phase, renewal_id, duration, machine_id,
                   confirmer_id, is_revoked, last_renewal_id);
@@ -45,7 +45,7 @@ KEELKV_MAP_STRUCT(log::Prepare, Prepare, epoch, proposer, known_membership, prop
                   lease_evidence, exclusion, elected_epoch);
 KEELKV_MAP_STRUCT(log::PrepareResult, PrepareResult, epoch, is_promised, status, history);
 KEELKV_MAP_STRUCT(log::Lead, Lead, epoch, proposer, leader_name, membership, learner, base, commit,
-                  history, exclusion, acknowledged_lsn, space_level);
+                  history, exclusion, acknowledged_lsn, space_level, read_promise_epoch);
 KEELKV_MAP_STRUCT(log::Release, Release, epoch, proposer, successor_name);
 KEELKV_MAP_STRUCT(log::ReadRequest, ReadRequest, epoch, previous, last_lsn, is_catch_up, max_bytes);
 KEELKV_MAP_STRUCT(log::CreateLog, CreateLog, membership);

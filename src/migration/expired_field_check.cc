@@ -58,6 +58,7 @@ void ExpiredFieldCheck::clear() {
   unchecked_.clear();
   unchecked_bytes_ = 0;
   round_.clear();
+  absent_keys_.clear();
 }
 
 void ExpiredFieldCheck::restart_round() {
@@ -80,6 +81,7 @@ void ExpiredFieldCheck::discard_answer(const Key& key, const Field& field) {
 
 void ExpiredFieldCheck::forget_key(const Key& key) {
   round_.erase(key);
+  absent_keys_.erase(key);
   const auto node = unchecked_.extract(key);
   if (node.empty()) return;
   for (const auto& field : node.mapped())
@@ -93,6 +95,7 @@ void ExpiredFieldCheck::record_transfer(const Key& source_key, const Key& destin
     if (node.empty()) continue;
     for (const auto& field : node.mapped()) add_unchecked_field(key, field.first);
   }
+  if (absent_keys_.erase(source_key) > 0) add_unchecked_field(source_key, std::nullopt);
   const auto entry = unchecked_.find(source_key);
   if (entry == unchecked_.end()) return;
   for (const auto& field : entry->second) add_unchecked_field(destination_key, field.first);
@@ -131,7 +134,8 @@ Status ExpiredFieldCheck::record_write(const client::Request& write) {
     // An expired field among these keeps the key, and the key's deadline, on the source.
     if (keeps_expired_fields_ && is_any_keyword(name, {"hdel", "hgetdel"}) && command.size() > 3)
       add_unchecked_field(key, std::nullopt);
-    if (commands::is_keyword(name, "hsetex") && deleted_field_key == key)
+    if (absent_keys_.erase(key) > 0 ||
+        (commands::is_keyword(name, "hsetex") && deleted_field_key == key))
       add_unchecked_field(key, std::nullopt);
     for (const std::string& field : find_ambiguous_fields(command)) add_unchecked_field(key, field);
     if (round_.contains(key)) {
@@ -196,7 +200,24 @@ Status ExpiredFieldCheck::start_round() {
   return {};
 }
 
+// A key counts as absent if the target does not answer, which costs only a further check.
+void ExpiredFieldCheck::record_absent_keys() {
+  std::vector<client::Request> requests;
+  for (const auto& [key, fields] : round_) {
+    const auto field = fields.find(std::nullopt);
+    if (field != fields.end() && field->second.value_or(kMissing) != kMissing)
+      requests.push_back({key.first, {"PEXPIRETIME", key.second}});
+  }
+  if (requests.empty()) return;
+  const Result<std::vector<resp::Reply>> replies = target_.execute_idempotent(requests);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (!replies || (*replies)[index].integer == kMissing)
+      absent_keys_.emplace(requests[index].slot, requests[index].command[1]);
+  }
+}
+
 void ExpiredFieldCheck::finish_round(std::vector<client::Request>& repairs) {
+  if (keeps_expired_fields_) record_absent_keys();
   for (const auto& [key, fields] : std::exchange(round_, {})) {
     const auto& [slot, name] = key;
     std::map<std::int64_t, std::vector<std::string>> fields_by_deadline;

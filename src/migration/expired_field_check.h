@@ -5,10 +5,12 @@
 //   ignores deadlines while it migrates, so it revives those. A condition such as XX, or a SORT,
 //   then has another result there.
 // - HSETEX is replicated after an HDEL, which drops the key's deadline with its last field.
+// - Valkey keeps an expired field that an HDEL names, and with it the key and the key's deadline.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "migration/source.h"
@@ -20,9 +22,10 @@ namespace keelkv::migration {
 // follows them, except for those that were written meanwhile, which the next round asks for again.
 class ExpiredFieldCheck {
  public:
-  // `source` and `shard` must outlive the check.
-  ExpiredFieldCheck(client::ClusterClient& source, const SourceShard& shard)
-      : source_(source), shard_(shard) {}
+  // The arguments must outlive the check.
+  ExpiredFieldCheck(client::ClusterClient& source, client::ClusterClient& target,
+                    const SourceShard& shard)
+      : source_(source), target_(target), shard_(shard) {}
 
   // Call this when a snapshot replaces the target's keys.
   void clear();
@@ -34,9 +37,11 @@ class ExpiredFieldCheck {
   // reproduce the write.
   Status record_write(const client::Request& write);
   // Returns the writes that correct the deadlines on a target that has exactly the writes up to
-  // `offset`. If the source has no later write, no deadline remains unchecked.
+  // `offset`. If the source has no later write, no key of the target remains unchecked.
   Result<std::vector<client::Request>> find_repairs(std::int64_t offset);
-  bool has_unchecked_deadlines() const { return !unchecked_.empty() || !round_.empty(); }
+  bool has_unchecked_deadlines() const {
+    return !unchecked_.empty() || !round_.empty() || !absent_keys_.empty();
+  }
 
  private:
   using Key = std::pair<Slot, std::string>;
@@ -51,9 +56,11 @@ class ExpiredFieldCheck {
   void record_transfer(const Key& source_key, const Key& destination_key);
   Status check_sort_patterns(const client::Request& sort) const;
   Status start_round();
+  void record_absent_keys();
   void finish_round(std::vector<client::Request>& repairs);
 
   client::ClusterClient& source_;
+  client::ClusterClient& target_;
   const SourceShard& shard_;
   bool keeps_expired_fields_ = false;
   bool has_topology_ = false;
@@ -62,6 +69,9 @@ class ExpiredFieldCheck {
   std::size_t unchecked_bytes_ = 0;
   Deadlines round_;
   std::int64_t round_offset_ = 0;
+  // These hashes have only expired fields on the source, and do not exist on the target. Each is
+  // checked again after its next write, which at the latest is the deletion of those fields.
+  std::set<Key> absent_keys_;
 };
 
 }  // namespace keelkv::migration

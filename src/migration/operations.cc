@@ -71,6 +71,7 @@ Status abort_migration(client::ClusterClient& target, std::optional<std::uint64_
 Result<std::size_t> detach_copy(client::ClusterClient& target, bool allows_incomplete_copy) {
   KEELKV_ASSIGN_OR_RETURN(const Control control, read_control(target));
   if (control.phase == Phase::kFinishing) {
+    KEELKV_RETURN_IF_ERROR(allow_reads(target, control));
     KEELKV_RETURN_IF_ERROR(end_migration(target, control));
     return 0;
   }
@@ -95,6 +96,7 @@ Result<std::size_t> detach_copy(client::ClusterClient& target, bool allows_incom
     return std::unexpected(status.error());
   }
   KEELKV_RETURN_IF_ERROR(lock.commit());
+  if (incomplete_count > 0) KEELKV_RETURN_IF_ERROR(allow_reads(target, lock.get_control()));
   KEELKV_RETURN_IF_ERROR(end_migration(target, lock.get_control()));
   return incomplete_count;
 }

@@ -64,7 +64,7 @@ class ShardFollower {
   Counters& counters_;
   client::ClusterClient source_;
   client::ClusterClient target_;
-  ExpiredFieldCheck field_check_{source_, shard_};
+  ExpiredFieldCheck field_check_{source_, target_, shard_};
   // `field_check_` has every unchecked deadline of the target.
   bool is_field_check_complete_ = false;
   std::atomic<std::int64_t> applied_offset_ = -1;

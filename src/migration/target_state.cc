@@ -182,12 +182,24 @@ Result<bool> was_aborted(client::ClusterClient& target, std::uint64_t migration_
   return stored == std::to_string(migration_id);
 }
 
+Status allow_reads(client::ClusterClient& target, const Control& control) {
+  std::vector<client::Request> requests =
+      make_slot_requests("END", list_all_slots(), {control.migration_id});
+  for (client::Request& request : requests) request.command.emplace_back("PREPARE");
+  const auto replies = target.execute_idempotent(std::move(requests));
+  // Release 0.4 lacks PREPARE.
+  if (replies || replies.error().message.contains("ERR syntax error")) return {};
+  return std::unexpected(replies.error());
+}
+
 Status end_migration(client::ClusterClient& target, const Control& control,
                      std::span<const Slot> last_slots) {
   const std::string id = std::to_string(control.migration_id);
   for (std::string stored; is_aborted(control.phase) && stored != id;) {
     KEELKV_ASSIGN_OR_RETURN(stored, swap_control(target, stored, id, kAbortedIdSlot));
   }
+  if (control.phase == Phase::kRestoreUnlocking || control.phase == Phase::kAborting)
+    KEELKV_RETURN_IF_ERROR(allow_reads(target, control));
   std::vector<Slot> first_slots;
   std::ranges::set_difference(list_all_slots(), last_slots, std::back_inserter(first_slots));
   for (const std::span<const Slot> slots : {std::span<const Slot>(first_slots), last_slots}) {

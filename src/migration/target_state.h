@@ -124,6 +124,9 @@ Status execute_on_each_shard(
 // Replaces the function libraries of every shard, unless a later epoch has acquired its first slot.
 Status replace_libraries(client::ClusterClient& target, const Control& control,
                          std::span<const std::string> libraries);
+// Makes the incomplete slots serve reads. This must precede the unlock of any slot, because
+// redis-py resends a whole pipeline after LOADING, including the writes that have succeeded.
+Status allow_reads(client::ClusterClient& target, const Control& control);
 // Completes a phase in which the slots leave. Any process may do that. `last_slots`, which ascend,
 // keep their progress until all others have left the migration.
 Status end_migration(client::ClusterClient& target, const Control& control,

@@ -121,7 +121,17 @@ ParseResult RequestParser::parse_array(std::string_view input,
   }
   const Progress start{.offset = static_cast<std::size_t>(line.end - input.data()),
                        .remaining_argument_count = argument_count};
+  if (input.size() > limits_.max_split_bytes) [[unlikely]] {
+    return parse_or_defer(input, start, arguments);
+  }
   return parse_bulk_strings(input, start, &arguments);
+}
+
+ParseResult RequestParser::parse_or_defer(std::string_view input, Progress start,
+                                          std::vector<std::string_view>& arguments) {
+  const ParseResult result =
+      parse_bulk_strings(input.substr(0, limits_.max_split_bytes), start, &arguments);
+  return result.status == ParseStatus::kIncomplete ? parse_array(input, arguments) : result;
 }
 
 ParseResult RequestParser::parse_bulk_strings(std::string_view input, Progress progress,

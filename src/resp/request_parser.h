@@ -18,7 +18,7 @@ struct RequestLimits {
   std::size_t max_request_bytes = std::size_t{1} << 30;
   std::size_t max_argument_count = std::size_t{16} << 20;
   std::size_t max_inline_bytes = std::size_t{64} << 10;
-  // A larger request that arrives in parts is only validated; see get_deferred_bytes().
+  // A larger request is only validated; see get_deferred_bytes().
   std::size_t max_split_bytes = SIZE_MAX;
 };
 
@@ -72,6 +72,9 @@ class RequestParser {
   };
 
   ParseResult parse_array(std::string_view input, std::vector<std::string_view>& arguments);
+  // Continues from `start` in an input that exceeds `max_split_bytes`.
+  ParseResult parse_or_defer(std::string_view input, Progress start,
+                             std::vector<std::string_view>& arguments);
   // Continues from `progress`. With null `arguments`, only validates.
   ParseResult parse_bulk_strings(std::string_view input, Progress progress,
                                  std::vector<std::string_view>* arguments);

@@ -280,7 +280,10 @@ void ClientSession::remove_requests(const ChunkEnd& end) {
 
 Status ClientSession::apply_update(std::string_view bytes) {
   KEELKV_ASSIGN_OR_RETURN(StateUpdate update, decode<StateUpdate>(bytes));
-  if (update.ticket) state_.ticket = *std::move(update.ticket);
+  if (update.ticket) {
+    state_.ticket = *std::move(update.ticket);
+    receiver_id_ = update.receiver_id;
+  }
   if (update.clears_subscriptions) state_.subscriptions = {};
   state_.subscriptions.append(update.subscriptions);
   if (update.resolved_request && !requests_.empty() &&

@@ -29,6 +29,8 @@ class ClientSession final : private io::StreamHandler {
   SessionId get_id() const { return id_; }
   const std::string& get_address() const { return address_; }
   bool is_tracking() const { return (state_.flags & kIsTracking) != 0; }
+  // Returns the session to which this one redirects its invalidations, or 0.
+  SessionId get_receiver_id() const { return receiver_id_; }
   std::size_t get_request_count() const { return requests_.size(); }
   // These two describe the oldest unanswered request. Its stamp is 0 until it has been sent.
   Stamp get_oldest_stamp() const { return requests_[0].stamp; }
@@ -140,6 +142,7 @@ class ClientSession final : private io::StreamHandler {
   MonotonicTime probe_time_;
   std::size_t accounted_bytes_ = 0;
   std::size_t unread_bytes_ = 0;  // is_stalled() has last seen this much output.
+  SessionId receiver_id_ = 0;
   PathState path_;
   SessionState state_;
   std::string final_error_;

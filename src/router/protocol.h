@@ -188,7 +188,8 @@ struct StateUpdate {
   Replay subscriptions;
   // This replaces the oldest unanswered request in a resend, as the IDs of an XREAD replace `$`.
   std::optional<std::string> resolved_request;
-  Duration resolved_age{};  // This much of its timeout has passed.
+  Duration resolved_age{};    // This much of its timeout has passed.
+  SessionId receiver_id = 0;  // The REDIRECT of `ticket` names this session of the router.
 };
 
 // A session's output consists of chunks, each of which has whole replies and pushes. The router

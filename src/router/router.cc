@@ -1,6 +1,7 @@
 #include "router/router.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/injection.h"
@@ -239,8 +240,11 @@ void Router::fail_late_requests(MonotonicTime now) {
   // The endpoint may still send the request, so its stamp may be acknowledged only on a later path.
   if (link_ != nullptr) change_path({nullptr, Cause::kTimeout}, now);
   const std::string cause = fmt::format("no endpoint has answered within {} ms", timeout / 1ms);
+  std::set<SessionId> receiver_ids;
+  for (const auto& [id, session] : sessions_) receiver_ids.insert(session->get_receiver_id());
   for (const auto& [id, session] : sessions_) {
-    const bool must_close = must_close_trackers && session->is_tracking();
+    const bool must_close =
+        must_close_trackers && (session->is_tracking() || receiver_ids.contains(id));
     if (must_close) session->stop(/*is_forced=*/true);
     if (session->get_request_count() > 0 &&
         (must_close || session->check_timeout(now, timeout - kTimeoutBatchDuration))) {

@@ -71,6 +71,10 @@ class BufferAccount {
   Excess update_usage(const BufferUsage& usage, bool is_retry);
   std::size_t get_reserved_bytes() const { return memory_.get_size_bytes(); }
   std::size_t get_large_bytes() const { return large_bytes_; }
+  // The buffers take `byte_count` that another reservation has covered, which is no growth.
+  void adopt_bytes(std::size_t byte_count) {
+    memory_.resize(memory_.get_size_bytes() + byte_count);
+  }
   // Another reservation now covers `byte_count` of the buffers.
   void release_bytes(std::size_t byte_count) { memory_.release_bytes(byte_count); }
 

@@ -244,6 +244,8 @@ void ClientPort::close_subscribers() const {
   }
 }
 
+EndpointStreams* ClientPort::find_endpoint_streams() { return &worker_.get_endpoint_streams(); }
+
 Link* ClientPort::find_link(const std::string& node_name) {
   return get_worker().get_links().find_link(node_name, find_shard()->get_id());
 }
@@ -398,7 +400,8 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
       is_endpoint() ? io::get_local_endpoint(socket.get()) : io::Endpoint();
   auto connection = std::make_unique<ClientConnection>(*this, id, [&](io::StreamHandler& handler) {
     return std::make_unique<ClientSocket>(worker_.get_exchange(), id, std::move(socket), handler,
-                                          io::StreamOptions{.tls = node.client_tls});
+                                          io::StreamOptions{.tls = node.client_tls},
+                                          /*may_lend=*/!is_endpoint());
   });
   connection->get_info().address = std::move(address);
   connection->set_view(view);
@@ -409,10 +412,14 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
 }
 
 ClientConnection& ClientPort::register_connection(std::unique_ptr<ClientConnection> connection) {
-  count_client(connection->get_view());
   // Until a confirmation, a password that is set later could not be told from one that was missed.
   if (connection->get_user() != nullptr)
     get_node().control_plane->confirm_topology({}, [](bool) {});
+  return insert_connection(std::move(connection));
+}
+
+ClientConnection& ClientPort::insert_connection(std::unique_ptr<ClientConnection> connection) {
+  count_client(connection->get_view());
   const std::uint64_t id = connection->get_id();
   return *connections_.emplace_hint(connections_.end(), id, std::move(connection))->second;
 }
@@ -431,11 +438,15 @@ void ClientPort::count_client(control::ViewId view) {
 }
 
 void ClientPort::destroy_connection(std::uint64_t id) {
-  if (const ClientConnection* connection = find_connection(id)) {
-    view_usage_.remove_client(connection->get_view());
-    if (is_endpoint()) get_node().placement->remove_connection(id);
-  }
-  get_node().client_count -= connections_.erase(id);
+  if (!connections_.contains(id)) return;
+  if (is_endpoint()) get_node().placement->remove_connection(id);
+  erase_connection(id);
+  --get_node().client_count;
+}
+
+void ClientPort::erase_connection(std::uint64_t id) {
+  view_usage_.remove_client(connections_.at(id)->get_view());
+  connections_.erase(id);
 }
 
 void ClientPort::schedule_connection_destruction(std::uint64_t id) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "server/connection/client_connection.h"
+#include "server/connection/connection_mover.h"
 #include "server/endpoint/endpoint_feeds.h"
 #include "server/endpoint/endpoint_retirement.h"
 #include "server/executor/port_executor.h"
@@ -75,11 +76,15 @@ class ClientPort final : public PortExecutor {
   // --- Connections ---
 
   const ConnectionMap& get_connections() const { return connections_; }
+  // These two leave the node's count of clients and its record of the connection's worker alone.
+  ClientConnection& insert_connection(std::unique_ptr<ClientConnection> connection);
+  void erase_connection(std::uint64_t id);
 
   // --- Endpoints ---
 
   // Returns why a load balancer should not send clients here, or an empty string.
   std::string describe_endpoint_problem() const;
+  ConnectionMover& get_mover() { return mover_; }
   // Counts a new connection for this worker, and lets the node's other workers find it.
   void register_endpoint_connection(std::uint64_t id) const;
   // Passes the socket of `connection` to a RouterSocket. client_port_routers.cc has these three.
@@ -127,6 +132,7 @@ class ClientPort final : public PortExecutor {
   std::unique_ptr<RemoteReservation> open_memory_reservation(bool is_removal) override;
   std::unique_ptr<RemoteReservation> open_log_reservation() override;
   void send_messages(std::vector<Message> messages) override;
+  EndpointStreams* find_endpoint_streams() override;
   Link* find_link(const std::string& node_name) override;
   std::uint64_t allocate_session_id() override { return get_node().next_client_id++; }
   ReadRound get_read_round() const override { return worker_.get_log_client().get_read_round(); }
@@ -186,6 +192,7 @@ class ClientPort final : public PortExecutor {
   std::uint64_t commands_per_second_ = 0;
   EndpointFeeds endpoint_feeds_{*this};
   EndpointRetirement retirement_{*this};
+  ConnectionMover mover_{*this, worker_.get_loop()};
   ConnectionMap connections_;
   std::map<const RouterSocket*, std::unique_ptr<RouterSocket>> routers_;
 };

@@ -33,6 +33,19 @@ std::string select_presented_address(const NodeContext& node, const io::Endpoint
       {local_address.host.substr(is_mapped ? kMappedIpv4Prefix.size() : 0), local_address.port});
 }
 
+// The task follows a connection that moves meanwhile.
+void post_to_connection(NodeContext& node, std::uint64_t session_id,
+                        PortExecutor::SessionTask task) {
+  const auto owner = node.placement->find_connection(session_id);
+  if (!owner) return;
+  Worker* const worker = node.workers[owner->worker_index];
+  worker->post([worker, kind = owner->kind, session_id, task = std::move(task)]() mutable {
+    Session* const session = get_endpoint_port(*worker, kind).find_session(session_id);
+    session != nullptr ? task(*session)
+                       : post_to_connection(worker->get_node(), session_id, std::move(task));
+  });
+}
+
 }  // namespace
 
 void ClientPort::distribute_connection(io::FileDescriptor socket) {
@@ -51,15 +64,8 @@ void ClientPort::register_endpoint_connection(std::uint64_t id) const {
 
 std::function<void(PortExecutor::SessionTask)> ClientPort::find_endpoint_poster(
     std::uint64_t session_id) {
-  const auto owner = get_node().placement->find_connection(session_id);
-  if (!owner || !is_endpoint()) return {};
-  return [worker = get_node().workers[owner->worker_index], kind = owner->kind,
-          session_id](SessionTask task) {
-    worker->post([=, task = std::move(task)]() mutable {
-      if (Session* session = get_endpoint_port(*worker, kind).find_session(session_id))
-        task(*session);
-    });
-  };
+  if (!is_endpoint() || !get_node().placement->find_connection(session_id)) return {};
+  return std::bind_front(post_to_connection, std::ref(get_node()), session_id);
 }
 
 void ClientPort::prepare_endpoint_connection(ClientConnection& connection,

@@ -8,6 +8,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/audit_log.h"
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/logging.h"
@@ -34,6 +35,10 @@
 
 namespace keelkv::server {
 namespace {
+
+// A worker at the peak uses about 25 MiB. All workers together get at most 1/256 of max_memory.
+constexpr std::uint64_t kHugeBufferBytesPerWorker = 32 * kMiB;
+constexpr std::uint64_t kMemoryPerHugeBufferByte = 256;
 
 config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
   if (node.worker_count == 0) {
@@ -94,7 +99,7 @@ std::uint64_t derive_hash_seed(const std::string& password, const std::string& c
 io::EventLoopOptions make_loop_options(const config::Configuration& configuration) {
   return {.busy_poll_duration = configuration.server.busy_poll_duration,
           .should_pin_thread = configuration.cluster.pin_threads,
-          .should_poll_urgent_streams = true};
+          .should_limit_sending = true};
 }
 
 // A port that another program holds must not stop a node whose file was written without endpoints.
@@ -154,16 +159,18 @@ class DataNode final : public control::DataNodeHost {
   void shut_down() {
     control_plane_->begin_shutdown();
     const auto finished = std::make_shared<std::latch>(std::ssize(node_.workers));
-    for (Worker* worker : node_.workers) {
-      worker->post(
-          [worker, finished] { worker->shut_down([finished] { finished->count_down(); }); });
-    }
+    run_on_workers(node_, [finished](Worker& worker) {
+      worker.shut_down([finished] { finished->count_down(); });
+    });
     finished->wait();
   }
 
  private:
   void run_worker(std::size_t index) {
     io::set_thread_name(fmt::format("worker-{}", index));
+    store::reserve_huge_buffer_pages(
+        std::min(kHugeBufferBytesPerWorker,
+                 node_.self.max_memory_bytes / kMemoryPerHugeBufferByte / node_.self.worker_count));
     Worker worker(node_, index, state_);
     node_.workers[index] = &worker;
     node_.exchanges[index] = &worker.get_exchange();
@@ -356,6 +363,7 @@ Status run_data_node(const config::Configuration& configuration,
   node.snapshots->max_memory_bytes = node.self.max_memory_bytes;
   node.snapshots->memory_budget = &node.memory_budget;
 
+  enable_audit_log();
   DataNode data_node(node);
   KEELKV_RETURN_IF_ERROR(data_node.start());
   io::EventLoop loop;

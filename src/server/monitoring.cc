@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/audit_log.h"
 #include "base/release.h"
 #include "control/cluster_view.h"
 #include "io/process_memory.h"
@@ -9,6 +10,7 @@
 #include "io/tls.h"
 #include "server/client_port.h"
 #include "server/endpoint/endpoint_streams.h"
+#include "server/local_reads/local_reads.h"
 
 namespace keelkv::server {
 namespace {
@@ -28,8 +30,25 @@ struct Scrape {
   std::map<std::string, std::uint64_t> error_counts;
   PortStatistics totals;
   GatewayStatistics gateway_totals;
+  LocalReadStatistics local_read_totals;
   std::uint64_t dropped_message_count = 0;
 };
+
+void add_transaction_metrics(const control::TransactionStatus& status,
+                             const MetricSet::Labels& labels, MetricSet& metrics) {
+  metrics.add_gauge("keelkv_shard_locks", "Prepared parts of transactions across shards.",
+                    status.lock_count, labels);
+  metrics.add_gauge("keelkv_shard_decisions", "Committed transactions with unconfirmed parts.",
+                    status.decision_count, labels);
+  metrics.add_gauge("keelkv_shard_oldest_transaction_seconds", "Age of the oldest of both.",
+                    to_seconds(std::max(status.oldest_lock_age, status.oldest_decision_age)),
+                    labels);
+  metrics.add_counter("keelkv_shard_lock_waits_total", "Requests that have waited for a lock.",
+                      status.lock_wait_count, labels);
+  metrics.add_counter("keelkv_shard_lock_conflicts_total",
+                      "Attempts that have met the lock of an older transaction.",
+                      status.conflict_count, labels);
+}
 
 void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
   const control::CopyStatus status = port.get_copy().get_status();
@@ -80,6 +99,7 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
         "keelkv_clock_offset_seconds", "How far a node's clock is ahead of the shard's time.",
         to_seconds(offset_ms * 1ms), {{"shard", fmt::to_string(status.shard_id)}, {"clock", node}});
   }
+  add_transaction_metrics(status.transactions, labels, metrics);
   metrics.add_counter("keelkv_shard_commands_total", "Executed commands.", status.command_count,
                       labels);
 }
@@ -93,11 +113,17 @@ struct Counter {
 using PortCounter = Counter<PortStatistics>;
 using EndpointCounter = Counter<EndpointStatistics>;
 using GatewayCounter = Counter<GatewayStatistics>;
+using LocalReadCounter = Counter<LocalReadStatistics>;
 
 constexpr std::array kEndpointCounters{
     EndpointCounter{"keelkv_endpoint_requests_total",
                     "Requests that endpoints have sent to shards.",
                     &EndpointStatistics::request_count},
+    EndpointCounter{"keelkv_endpoint_transactions_total", "Requests with keys of several slots.",
+                    &EndpointStatistics::transaction_count},
+    EndpointCounter{"keelkv_endpoint_transaction_retries_total",
+                    "Attempts of such requests after the first.",
+                    &EndpointStatistics::transaction_retry_count},
     EndpointCounter{"keelkv_endpoint_streams_total", "Streams that endpoints have used.",
                     &EndpointStatistics::stream_count},
     EndpointCounter{"keelkv_endpoint_resent_requests_total",
@@ -125,6 +151,42 @@ constexpr std::array kGatewayCounters{
     GatewayCounter{"keelkv_gateway_failed_requests_total",
                    "Forwarded requests that an interruption ended with an error.",
                    &GatewayStatistics::failed_request_count},
+};
+
+constexpr std::array kLocalReadCounters{
+    LocalReadCounter{"keelkv_local_reads_total", "Linearizable reads that a replica has answered.",
+                     &LocalReadStatistics::local_count},
+    LocalReadCounter{"keelkv_local_reads_without_promise_total",
+                     "Reads forwarded because the replica had no promise.",
+                     &LocalReadStatistics::no_promise_count},
+    LocalReadCounter{"keelkv_local_reads_marked_total",
+                     "Reads forwarded because a key had a write in flight.",
+                     &LocalReadStatistics::marked_count},
+    LocalReadCounter{"keelkv_local_reads_announced_total",
+                     "Reads forwarded because a write of their slot was on its way to the primary.",
+                     &LocalReadStatistics::announced_count},
+    LocalReadCounter{"keelkv_local_reads_unconfirmed_total",
+                     "Reads forwarded because their promise was not confirmed in time.",
+                     &LocalReadStatistics::unconfirmed_count},
+    LocalReadCounter{
+        "keelkv_local_reads_unsupported_total",
+        "Reads forwarded for a near deadline, a lock, an error, a limit or their user.",
+        &LocalReadStatistics::unsupported_count},
+    LocalReadCounter{"keelkv_local_read_delayed_writes_total",
+                     "Durable writes of endpoints whose early reply has waited for a replica.",
+                     &LocalReadStatistics::delayed_write_count},
+    LocalReadCounter{"keelkv_local_read_marked_records_total",
+                     "Records of which primaries have told replicas in advance.",
+                     &LocalReadStatistics::marked_record_count},
+    LocalReadCounter{"keelkv_local_read_late_acknowledgements_total",
+                     "Acknowledgements of replicas that have delayed a commit by over 0.5 ms.",
+                     &LocalReadStatistics::late_acknowledgement_count},
+    LocalReadCounter{"keelkv_local_read_commit_delay_microseconds_total",
+                     "Time for which commits have waited for such acknowledgements.",
+                     &LocalReadStatistics::commit_delay_us},
+    LocalReadCounter{"keelkv_local_read_dismissals_total",
+                     "Replicas that have lost their promises for delaying writes.",
+                     &LocalReadStatistics::dismissed_holder_count},
 };
 
 constexpr std::array kPortCounters{
@@ -176,6 +238,9 @@ void add_endpoint_metrics(ClientPort& port, MetricSet& metrics) {
   labels.emplace_back("worker", fmt::to_string(port.get_worker().get_index()));
   metrics.add_gauge("keelkv_endpoint_connections", "Clients of an endpoint.",
                     port.get_connections().size(), labels);
+  metrics.add_counter("keelkv_endpoint_moved_connections_total",
+                      "Connections that a worker has passed to a less busy one.",
+                      port.get_mover().get_moved_count(), labels);
   metrics.add_counter("keelkv_endpoint_input_bytes_total", "Requests that an endpoint received.",
                       port.get_statistics().input_bytes, labels);
 }
@@ -209,6 +274,9 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
     for (const GatewayCounter& counter : kGatewayCounters) {
       scrape.gateway_totals.*counter.member += port->get_gateway().get_statistics().*counter.member;
     }
+    const LocalReadStatistics& local_reads = port->get_local_reads().get_statistics();
+    for (const LocalReadCounter& counter : kLocalReadCounters)
+      scrape.local_read_totals.*counter.member += local_reads.*counter.member;
   }
   if (worker.get_index() == 0) {
     scrape.metrics.add_gauge("keelkv_memory_limit_bytes", "Writes are refused at this size.",
@@ -249,13 +317,17 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
                                 scrape.commit_latency);
   metrics.add_latency_histogram("keelkv_worker_iteration_seconds",
                                 "Duration of a worker's iteration.", scrape.iteration_durations);
-  scrape.stage_durations.add_metrics(metrics);
+  scrape.stage_durations.add_metrics(metrics, node.self.site);
+  metrics.add_counter("keelkv_audit_omitted_lines_total",
+                      "Audit lines that a rate limit has omitted.", get_omitted_audit_line_count());
   metrics.add_counter("keelkv_dropped_messages_total",
                       "Pub/Sub messages dropped by a lagging worker.",
                       scrape.dropped_message_count);
   for (const GatewayCounter& counter : kGatewayCounters) {
     metrics.add_counter(counter.name, counter.help, scrape.gateway_totals.*counter.member);
   }
+  for (const LocalReadCounter& counter : kLocalReadCounters)
+    metrics.add_counter(counter.name, counter.help, scrape.local_read_totals.*counter.member);
   for (const PortCounter& counter : kPortCounters) {
     metrics.add_counter(counter.name, counter.help, scrape.totals.*counter.member);
   }
@@ -288,9 +360,14 @@ void serve_metrics(io::EventLoop& loop, NodeContext& node, const HttpServer::Res
     respond({.body = scrape->metrics.render_text(),
              .content_type = std::string(io::kPrometheusContentType)});
   };
+  // No other thread uses `scrape` between the last worker and `render`.
+  const auto finish = [scrape, mailbox = loop.get_mailbox(), render](const MetricSet& metrics) {
+    scrape->metrics.merge(metrics);
+    mailbox->post(render);
+  };
   run_on_workers(
       node, [scrape](Worker& worker) { scrape_worker(worker, *scrape); },
-      [mailbox = loop.get_mailbox(), render] { mailbox->post(render); });
+      [&node, finish] { node.control_plane->collect_metrics(finish); });
 }
 
 void serve_health(const NodeContext& node, const HttpServer::Responder& respond) {

@@ -74,21 +74,40 @@ void PortPlacement::release_connection(std::size_t worker_index) {
 
 void PortPlacement::add_connection(std::uint64_t session_id, ConnectionOwner owner) {
   const std::lock_guard lock(mutex_);
-  connection_owners_.emplace(session_id, owner);
+  connections_.emplace(session_id, Connection{owner, owner.worker_index});
   ++connection_counts_[owner.worker_index];
 }
 
 void PortPlacement::remove_connection(std::uint64_t session_id) {
   const std::lock_guard lock(mutex_);
-  if (const auto entry = connection_owners_.extract(session_id))
-    --connection_counts_[entry.mapped().worker_index];
+  if (const auto entry = connections_.extract(session_id))
+    --connection_counts_[entry.mapped().accepting_worker_index];
 }
 
 std::optional<PortPlacement::ConnectionOwner> PortPlacement::find_connection(
     std::uint64_t session_id) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = connection_owners_.find(session_id);
-  return entry == connection_owners_.end() ? std::nullopt : std::optional(entry->second);
+  const auto entry = connections_.find(session_id);
+  return entry == connections_.end() ? std::nullopt : std::optional(entry->second.owner);
+}
+
+void PortPlacement::suspend_moves() {
+  const std::lock_guard lock(mutex_);
+  ++suspension_count_;
+}
+
+void PortPlacement::resume_moves() {
+  const std::lock_guard lock(mutex_);
+  --suspension_count_;
+}
+
+bool PortPlacement::try_move_connection(std::uint64_t session_id, std::size_t worker_index,
+                                        absl::FunctionRef<void()> post_connection) {
+  const std::lock_guard lock(mutex_);
+  if (suspension_count_ > 0) return false;
+  connections_.at(session_id).owner.worker_index = worker_index;
+  post_connection();
+  return true;
 }
 
 }  // namespace keelkv::server

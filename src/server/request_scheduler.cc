@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
 constexpr std::size_t kMaxHandshakeBytes = 2 * kKiB;
 constexpr std::size_t kMaxShedRequestCount = 2048;
+// Requests with many arguments are slow, so a turn would time out and parse most of them again.
+constexpr std::size_t kMaxTurnArgumentCount = 384;
 
 // Sets the member that a sorted-set command most likely looks up, and the score that ZADD gives it.
 void guess_member(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -124,9 +126,6 @@ void RequestScheduler::run_ready_sessions(Duration max_duration) {
        !ready_sessions_.empty() && now < deadline;) {
     parse_batch(ready_sessions_);
     execute_batch(ready_sessions_, deadline, now);
-    // All requests of the slice have arrived, so a confirmation that is sent now covers those that
-    // have yet to execute. After a short slice it instead shares a write with the appends.
-    if (!ready_sessions_.empty()) host_.start_confirmation();
   }
 }
 
@@ -182,7 +181,9 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
       session.get_user() == nullptr || session.is_waiting() || &sessions == &overdue_sessions_;
   std::size_t remaining_count = is_single ? 1 : kMaxTurnRequestCount;
   if (!session.can_execute()) remaining_count = 0;
-  for (; remaining_count > 0 && input.has_unparsed_bytes(); --remaining_count) {
+  const std::size_t argument_limit = arguments_.size() + kMaxTurnArgumentCount;
+  for (; remaining_count > 0 && arguments_.size() < argument_limit && input.has_unparsed_bytes();
+       --remaining_count) {
     const std::size_t first_index = arguments_.size();
     const resp::ParseResult result = input.parse_next(arguments_);
     turn.next_status = result.status;

@@ -25,11 +25,11 @@ class RequestScheduler {
   static constexpr std::size_t kMaxTurnRequestCount = 64;
   static constexpr Duration kMaxTurnDuration = 200us;
   // After this long the loop sends its output and polls, even if sessions are still waiting.
-  static constexpr Duration kMaxSliceDuration = 400us;
+  static constexpr Duration kMaxSliceDuration = 100us;
   // After long other work, such as a replica's catch-up, a slice may last half as long as that
   // work.
   static constexpr Duration kMaxExtendedSliceDuration = 10ms;
-  // Each slice ends with an append to every log node. If the next session has already waited for n
+  // Each slice is followed by a poll and by sends. If the next session has already waited for n
   // slices, this one is n / kSlicesPerExtension times as long, which adds little to that wait.
   static constexpr int kSlicesPerExtension = 4;
   static constexpr Duration kMaxOverloadedSliceDuration = 2ms;
@@ -47,10 +47,8 @@ class RequestScheduler {
     // These ask for one call of run_slice() and of run_wakeups(), after the iteration's input.
     virtual void schedule_slice() = 0;
     virtual void schedule_wakeups() = 0;
-    // Sends what sessions have queued for gateways and primaries.
+    // Sends what sessions have queued for the node's gateways and primaries.
     virtual void flush_links() = 0;
-    // Sends the lease confirmations that replies wait for.
-    virtual void start_confirmation() = 0;
   };
 
   // `sampler` is null without sockets.

@@ -17,13 +17,24 @@ void StageHistograms::record_duration(RequestKind kind, RequestStage stage, Dura
       std::max(duration, Duration::zero()).count());
 }
 
+void StageHistograms::record_total(bool is_write, Duration duration) {
+  totals_[is_write ? 1 : 0].record(std::max(duration, Duration::zero()).count());
+}
+
 void StageHistograms::merge_from(const StageHistograms& other) {
+  for (std::size_t index = 0; index < totals_.size(); ++index)
+    totals_[index].merge(other.totals_[index]);
   for (std::size_t index = 0; index < histograms_.size(); ++index) {
     histograms_[index].merge(other.histograms_[index]);
   }
 }
 
-void StageHistograms::add_metrics(io::MetricSet& metrics) const {
+void StageHistograms::add_metrics(io::MetricSet& metrics, const std::string& site) const {
+  for (std::size_t index = 0; index < totals_.size(); ++index) {
+    metrics.add_latency_histogram(
+        "keelkv_request_seconds", "Sampled time from a request's arrival to its reply.",
+        totals_[index], {{"site", site}, {"kind", index == 0 ? "read" : "write"}});
+  }
   for (std::size_t index = 0; index < histograms_.size(); ++index) {
     metrics.add_latency_histogram("keelkv_request_stage_seconds",
                                   "Sampled time that a request spends in one stage.",
@@ -46,7 +57,7 @@ void RequestTracer::record_input(Session& session, std::size_t byte_count) {
   const std::optional<Duration> socket_duration = sampler_->take_sample();
   if (session.trace) return;
   session.trace = std::make_unique<RequestTrace>();
-  session.trace->stage_start_time = MonotonicClock::now();
+  session.trace->start_time = session.trace->stage_start_time = MonotonicClock::now();
   session.trace->socket_duration = socket_duration;
 }
 
@@ -61,8 +72,19 @@ void RequestTracer::begin_turn(Session& session, MonotonicTime now) {
 
 void RequestTracer::finish_turn(Session& session, bool is_input_exhausted) {
   RequestTrace& trace = *session.trace;
-  if (trace.stage != RequestStage::kQueue) return;
+  if (trace.stage != RequestStage::kQueue || trace.forwarded_end_count != 0) return;
   if (!is_input_exhausted && session.get_input().get_size() > trace.later_input_bytes) return;
+  const ClientConnection& connection = *session.find_connection();
+  const commands::CommandSpec* const spec = session.get_last_command();
+  trace.is_write = spec != nullptr && spec->has_flag(kWriteFlags | kExecutesQueue);
+  if (connection.has_forwarded_request()) {
+    if (connection.has_forwarded_blocking_request() ||
+        session.get_output().get_mode() != ReplyMode::kOn)
+      return session.trace.reset();
+    const PendingRequests& pending = connection.get_pending_requests();
+    trace.forwarded_end_count = pending.get_completed_count() + pending.get_request_count();
+    return;
+  }
   trace.held_reply_bytes = session.get_output().get_gate().get_held_bytes();
   // A request that is incomplete or blocked has no reply to follow.
   if (!session.has_used_key() || trace.held_reply_bytes == 0) return session.trace.reset();
@@ -80,12 +102,25 @@ void RequestTracer::finish_slice() {
 
 void RequestTracer::record_release(Session& session, std::size_t byte_count) {
   RequestTrace& trace = *session.trace;
+  if (trace.forwarded_end_count != 0) {
+    if (session.find_connection()->get_pending_requests().get_completed_count() <
+        trace.forwarded_end_count)
+      return;
+    record_total(trace, MonotonicClock::now());
+    return session.trace.reset();
+  }
   if (trace.stage == RequestStage::kSend) return finish_trace_if_sent(session);
   if (trace.stage == RequestStage::kQueue) return;
   trace.held_reply_bytes -= std::min(trace.held_reply_bytes, byte_count);
   if (trace.held_reply_bytes > 0 && !session.get_output().get_gate().is_empty()) return;
   const MonotonicTime now = MonotonicClock::now();
   while (trace.stage != RequestStage::kSend) finish_stage(trace, now);
+  record_total(trace, now);
+}
+
+void RequestTracer::record_total(const RequestTrace& trace, MonotonicTime now) {
+  histograms_.record_total(trace.is_write,
+                           now - trace.start_time + trace.socket_duration.value_or(0s));
 }
 
 void RequestTracer::finish_stage(RequestTrace& trace, MonotonicTime end_time) {

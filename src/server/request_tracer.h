@@ -33,14 +33,16 @@ enum class RequestStage : std::uint8_t {
 class StageHistograms {
  public:
   void record_duration(RequestKind kind, RequestStage stage, Duration duration);
+  void record_total(bool is_write, Duration duration);
   void merge_from(const StageHistograms& other);
-  void add_metrics(io::MetricSet& metrics) const;
+  void add_metrics(io::MetricSet& metrics, const std::string& site) const;
 
  private:
   static constexpr std::array kKindNames{"read", "queued_read", "write"};
   static constexpr std::array kStageNames{"socket", "queue", "execute", "gate", "send"};
 
   std::array<Histogram, kKindNames.size() * kStageNames.size()> histograms_;
+  std::array<Histogram, 2> totals_;  // These are the reads and the writes.
 };
 
 // Follows the last request of one input of a session, which owns this object.
@@ -48,6 +50,11 @@ struct RequestTrace
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   RequestKind kind = RequestKind::kRead;
   RequestStage stage = RequestStage::kQueue;
+  bool is_write = false;  // The command may write.
+  // If this is not 0, the request is forwarded and has no stages. Its reply is complete at this
+  // PendingRequests::get_completed_count().
+  std::uint64_t forwarded_end_count = 0;
+  MonotonicTime start_time;
   MonotonicTime stage_start_time;
   std::optional<Duration> socket_duration;
   std::size_t later_input_bytes = 0;  // These arrived after the request.
@@ -78,6 +85,7 @@ class RequestTracer {
 
  private:
   void finish_stage(RequestTrace& trace, MonotonicTime end_time);
+  void record_total(const RequestTrace& trace, MonotonicTime now);
   void finish_trace_if_sent(Session& session);
 
   io::SocketWaitSampler* const sampler_;

@@ -2,6 +2,8 @@
 
 #include "base/logging.h"
 #include "commands/command_error.h"
+#include "server/cross_shard/monitored_commands.h"
+#include "server/cross_shard/participant_commands.h"
 #include "server/request_scheduler.h"
 
 namespace keelkv::server {
@@ -55,6 +57,23 @@ std::optional<std::string> Session::check_permissions(const CommandSpec& spec,
   if (!denial) return std::nullopt;
   port_.get_acl_log().add_denial(*denial, get_user_name(), info_.address);
   return describe_denial(*denial, get_user_name());
+}
+
+AuditRecord& Session::get_audit_record() {
+  if (!audit_record_) {
+    audit_record_ =
+        std::make_unique<AuditRecord>(get_user() == nullptr ? "" : get_user_name(), info_.address);
+  }
+  return *audit_record_;
+}
+
+void Session::write_audit_record(std::size_t reply_begin) {
+  if (state_.is_in(kDelegated)) return;  // finish_delegated_request() has the result.
+  std::exchange(audit_record_, nullptr)->finish_request(get_reply().get_bytes_since(reply_begin));
+}
+
+void Session::discard_audit_record() {
+  if (audit_record_) std::exchange(audit_record_, nullptr)->discard_commands();
 }
 
 void Session::discard_block() {
@@ -112,6 +131,7 @@ void Session::discard_muted_reply(std::size_t reply_begin) {
   const bool is_confirmation = last_command_ != nullptr &&
                                last_command_->has_flag(kIgnoresReplyMode) && !command_queue_ &&
                                !get_reply().has_error_at(reply_begin);
+  if (audit_record_) audit_record_->set_original_reply(get_reply().get_bytes_since(reply_begin));
   if (!is_confirmation) get_reply().truncate(reply_begin);
 }
 
@@ -180,8 +200,13 @@ bool Session::has_missed_move(const ShardScope& scope) {
 }
 
 void Session::report_to_monitors(const ClientRequest& request) {
-  if (is_monitored())
-    port_.get_recorder().report_to_monitors(*request.spec, request.arguments, info_);
+  if (!is_monitored()) return;
+  port_.get_recorder().report_to_monitors(*request.spec, request.arguments, info_);
+  for (const Arguments command :
+       cross_shard::list_monitored_commands(*request.spec, request.arguments)) {
+    if (const CommandSpec* spec = get_command_table().resolve_command(command))
+      port_.get_recorder().report_to_monitors(*spec, command, info_);
+  }
 }
 
 bool Session::try_shed_request(const CommandSpec* spec, Arguments arguments) {
@@ -259,7 +284,8 @@ bool Session::waits_for_other_clients() const {
 void Session::start_large_request() {
   buffers_.release_bytes(input_.get_size());
   const std::shared_ptr<LargeRequest> request =
-      input_.take_large_request(port_.get_context().memory_budget);
+      input_.take_large_request(has_reserved_input() ? nullptr : port_.get_context().memory_budget);
+  if (copies_requests()) request->reserve_copy();
   large_request_ = request;
   is_parsing_large_request_ = true;
   port_.run_short_task([request, &table = get_command_table(),
@@ -278,17 +304,23 @@ bool Session::execute_large_request(MonotonicTime& now) {
   ClientRequest request{.spec = large_request_->find_spec(),
                         .arguments = large_request_->get_arguments(),
                         .bytes = large_request_->get_bytes()};
-  executor_.set_has_large_arguments(request.bytes.size() > kMaxInlineArgumentBytes);
+  executor_.set_has_large_arguments(request.bytes.size() > kMaxInlineArgumentBytes &&
+                                    request.spec != nullptr &&
+                                    !cross_shard::is_release_command(*request.spec));
   const bool is_consumed = execute_request(request, now);
   executor_.set_has_large_arguments(false);
-  if (is_consumed) large_request_.reset();
-  return is_consumed;
+  if (!is_consumed) return false;
+  if (copies_requests())
+    buffers_.adopt_bytes(request.bytes.size() + BufferAccount::kUnreservedBytes);
+  large_request_.reset();
+  return true;
 }
 
 // --- The limits of the buffers ---
 
 void Session::enforce_buffer_limit(BufferAccount::Excess excess) {
   using enum BufferAccount::Excess;
+  if (has_reserved_input()) return;
   if (excess == kLargeBuffers) {
     abort_at_limit(fmt::format("it buffers {} bytes, and the node is at max_client_buffer_size {}",
                                buffers_.get_large_bytes(),
@@ -306,7 +338,7 @@ void Session::refuse_input(std::size_t byte_count) {
 }
 
 void Session::abort_at_limit(std::string_view cause) {
-  if (is_aborted()) return;
+  if (is_aborted() || has_reserved_input()) return;
   log_warning("disconnecting client {} at {}: {}", id_, info_.address, cause);
   ++port_.get_statistics().buffer_limit_disconnection_count;
   disconnect_at_limit();

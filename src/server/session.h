@@ -11,6 +11,7 @@
 #include <string>
 
 #include "server/acl/client_authorization.h"
+#include "server/audit_record.h"
 #include "server/buffer_account.h"
 #include "server/executor/access_policy.h"
 #include "server/executor/client_output.h"
@@ -85,6 +86,10 @@ class Session : protected shard::ReplyGate::Owner {
   // Returns the error if the user may not run the command.
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments);
+
+  // Returns the record of the current request, which is logged when the request ends.
+  [[gnu::cold]] AuditRecord& get_audit_record();
+  AuditRecord* find_audit_record() { return audit_record_.get(); }
 
   // The queue is null outside MULTI.
   const CommandQueue* find_command_queue() const { return command_queue_.get(); }
@@ -164,8 +169,18 @@ class Session : protected shard::ReplyGate::Owner {
   // Returns true if a request that this copy does not execute at once will reach another copy
   // instead. It then waits.
   virtual bool try_reroute_request(shard::Admission admission) = 0;
+  // Returns the slot of the current request, unless it is ordered behind unanswered requests of
+  // other slots, or no announcement may cover it; see docs/contributors/local-reads.md.
+  virtual std::optional<Slot> find_independent_slot() const { return std::nullopt; }
   // Unless this holds, a request that is too slow for the worker waits instead of starting.
   virtual bool may_run_slow_request() const { return true; }
+  // If this holds, a request whose reply exceeds kMaxSmallReplyBytes is undone, and waits.
+  virtual bool must_postpone_large_reply() const { return false; }
+  static constexpr std::size_t kMaxSmallReplyBytes = 2 * kKiB;
+  // Returns how much of `reply` the receipt of the current write needs in order to answer a resend.
+  virtual std::size_t count_receipt_bytes(std::string_view /*reply*/) const { return 0; }
+  // Returns whether that receipt can have a reply of `size` now.
+  virtual ReplySpace check_reply_space(const ReplySize& /*size*/) { return ReplySpace::kAvailable; }
   // Returns whether the client has sent the current request before it could know that an earlier
   // write had failed. The request must then publish nothing.
   virtual bool follows_failed_write() const = 0;
@@ -257,6 +272,10 @@ class Session : protected shard::ReplyGate::Owner {
   ClientAuthorization& get_authorization() { return authorization_; }
   BufferAccount& get_buffers() { return buffers_; }
   const LargeRequest* find_large_request() const { return large_request_.get(); }
+  void set_last_request(const commands::CommandSpec* spec, MonotonicTime time) {
+    last_command_ = spec;
+    last_request_time_ = time;
+  }
   void mark_key_use() { has_used_key_ = true; }
   // The client has left before a request ended its wait, so the pops behind that are abandoned.
   void abandon_pops() { has_closed_during_wait_ = true; }
@@ -297,8 +316,15 @@ class Session : protected shard::ReplyGate::Owner {
   // Counts the request and calls `finish()`. Returns the result of execute_request().
   bool end_attempt(const ClientRequest& request, Dispatch dispatch, std::size_t reply_begin,
                    MonotonicTime now, const auto& finish);
-  // This is the first step of finish_request().
+  // These are the first steps of finish_request(). The first logs the request's audit record.
+  void finish_audit(std::size_t reply_begin) {
+    if (audit_record_) [[unlikely]] {
+      write_audit_record(reply_begin);
+    }
+  }
   void end_execution();
+  // The current request will be attempted again, perhaps on another session.
+  void discard_audit_record();
   // Returns the failure that replaces `reply` in the gate, and counts it.
   Failure describe_failed_reply(const shard::FailedReply& reply);
 
@@ -332,6 +358,10 @@ class Session : protected shard::ReplyGate::Owner {
   virtual bool waits_for_client() const = 0;
   virtual BufferAccount::Progress measure_progress() const = 0;
   virtual void disconnect_at_limit() = 0;
+  // Returns whether a channel keeps a copy of each request that it forwards.
+  virtual bool copies_requests() const { return false; }
+  // Returns whether the input is a RELEASE, whose memory its lock has reserved. No limit applies.
+  virtual bool has_reserved_input() const { return false; }
 
   // shard::ReplyGate::Owner
   void handle_gate_wakeup() final { wake(); }
@@ -341,6 +371,7 @@ class Session : protected shard::ReplyGate::Owner {
   std::optional<Dispatch> confirm_users(const ClientRequest& request);
   std::optional<Dispatch> wait_for_pause(const commands::CommandSpec& spec);
   [[gnu::cold]] void report_to_monitors(const ClientRequest& request);
+  [[gnu::cold]] void write_audit_record(std::size_t reply_begin);
 
   PortExecutor& port_;
   const std::uint64_t id_;
@@ -356,6 +387,7 @@ class Session : protected shard::ReplyGate::Owner {
   ClientAuthorization authorization_;
   AccessPolicy access_policy_{port_, last_request_time_};
   std::shared_ptr<CommandQueue> command_queue_;
+  std::unique_ptr<AuditRecord> audit_record_;
   RequestBuffer input_;
   ClientOutput output_;
   ShardExecutor executor_{*this};
@@ -425,6 +457,7 @@ inline std::optional<Dispatch> Session::check_pause(const commands::CommandSpec&
 inline void Session::end_execution() {
   executor_.finish_request();
   wait_limit_.finish_request();
+  output_.get_gate().end_lock_wait();
   if (is_executing()) [[likely]] {
     enter_state(executor_.find_blocked_command() == nullptr ? RequestState::kIdle
                                                             : RequestState::kBlocked);

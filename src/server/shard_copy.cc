@@ -167,6 +167,7 @@ control::CopyStatus ShardCopy::get_status() {
   if (status.problem.empty() && status.role == control::CopyRole::kPrimary &&
       !shard_.is_offloaded())
     status.problem = describe_restore_lock(shard_.get_database());
+  transaction_monitor_.fill_status(port_, port_.get_topology(), status);
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
   if (status.role == control::CopyRole::kPrimary) status.load = port_.get_load_sampler().get_load();
   status.load.worker_index = port_.get_worker().get_index();

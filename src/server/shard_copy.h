@@ -5,6 +5,7 @@
 #include "control/copy_status.h"
 #include "control/topology.h"
 #include "io/event_loop.h"
+#include "server/cross_shard/transaction_monitor.h"
 #include "server/snapshot/snapshot_agent.h"
 #include "shard/shard.h"
 
@@ -102,6 +103,7 @@ class ShardCopy final : private shard::ShardHost {
   std::optional<UncommittedStatistics> uncommitted_statistics_;
   MonotonicTime latency_window_start_ = MonotonicClock::now();
   Duration commit_latency_p99_{};
+  cross_shard::TransactionMonitor transaction_monitor_;
   // A task that ends later finds from this whether the copy still exists.
   const std::shared_ptr<ShardCopy*> self_ = std::make_shared<ShardCopy*>(this);
   // Replays read from this whether another node has the shard's primary.

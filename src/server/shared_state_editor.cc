@@ -38,8 +38,11 @@ Status check_edit_size(Arguments arguments) {
 // A node disables a user whose rules name a command that it does not know.
 Status check_rule_version(const UserCodec& codec, std::string_view rule, ClusterVersion version) {
   const std::set<std::string_view> commands_of_version_4 = {
-      "keelkv|confirm-stopped", "keelkv|read-slots", "keelkv|write-slots", "keelkv|drain",
-      "keelkv|route",           "keelkv|undrain",    "keelkv|move-slots",  "keelkv|top"};
+      "keelkv|await",    "keelkv|execute",         "keelkv|execute-read", "keelkv|resolve",
+      "keelkv|forget",   "keelkv|prepare",         "keelkv|release",      "keelkv|read",
+      "keelkv|validate", "keelkv|confirm-stopped", "keelkv|read-slots",   "keelkv|write-slots",
+      "keelkv|drain",    "keelkv|route",           "keelkv|undrain",      "keelkv|move-slots",
+      "keelkv|top"};
   if (version >= ClusterVersion::k4 || (!rule.starts_with('+') && !rule.starts_with('-')))
     return {};
   for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));
@@ -56,8 +59,11 @@ Result<Entries> set_user(const UserCodec& codec, const control::ClusterMap& map,
                          std::span<const std::string> arguments) {
   const std::string& name = arguments.front();
   std::optional<User> user = codec.find_user(map.users, name);
-  if (!user) {
-    user.emplace(name, codec.get_commands());
+  const User reset_user(name, codec.get_commands());
+  // `default` cannot be deleted, so its reset counts as that. Its connections have had no rights.
+  if (!user ||
+      (name == kDefaultUserName && user->describe_rules() == reset_user.describe_rules())) {
+    user = reset_user;
     // Any earlier user of this name was created at a lower LSN.
     user->set_id(map_lsn);
   }

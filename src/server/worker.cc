@@ -5,11 +5,14 @@
 #include "server/client_port.h"
 #include "server/connection/balancing_policy.h"
 #include "server/endpoint/worker_endpoint.h"
+#include "server/port_placement.h"
 
 namespace keelkv::server {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
+// Moving a connection that has had no request for this long would relieve no worker.
+constexpr Duration kMaxMovedIdleDuration = 100ms;
 // A batch is sent once it has this size, so that the limits of the queues that it passes apply.
 constexpr std::size_t kMaxBroadcastBytes = kMiB;
 constexpr std::size_t kMaxIncomingMessageBytes = 64 * kMiB;
@@ -25,7 +28,8 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
           .worker_stall_timeout = settings.worker_stall_timeout,
           .min_append_interval = settings.min_append_interval,
           .max_backlog_bytes = settings.max_backlog_bytes,
-          .witness_store = node.witness_store};
+          .witness_store = node.witness_store,
+          .has_local_reads = settings.has_local_reads()};
 }
 
 }  // namespace
@@ -37,8 +41,8 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
       loop_(node.loop_options),
       log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
       exchange_(loop_, index, node.exchanges),
-      scheduler_(loop_, log_client_.get_client(), node.commands,
-                 node.configuration.server.write_timeout, [this] { links_.send_queued_items(); }),
+      scheduler_(loop_, node.commands, node.configuration.server.write_timeout,
+                 [this] { links_.send_queued_items(); }),
       tick_timer_(loop_, [this] { tick(); }),
       broadcast_hook_(loop_, [this] { flush_broadcasts(); }),
       endpoint_(std::make_unique<WorkerEndpoint>(*this)) {
@@ -127,28 +131,40 @@ void Worker::balance_connections(MonotonicTime now) {
   const double period_seconds = to_seconds(now - std::exchange(last_tick_time_, now));
   const std::size_t active_local_count = exchange_.start_activity_period();
   const bool has_own_clients = active_local_count + exchange_.get_lent_count() > 0;
-  load_ = {.delay_seconds = static_cast<float>(
-               (last_statistics_.delay_integral - previous.delay_integral) / period_seconds),
-           .utilization_percent =
-               static_cast<std::uint8_t>(100 * std::min(1.0, busy_seconds / period_seconds)),
-           .has_own_clients = has_own_clients};
   const std::uint64_t request_count = get_endpoint_streams().get_statistics().request_count;
   const std::uint64_t new_request_count =
       request_count - std::exchange(endpoint_request_count_, request_count);
+  const double delay_seconds =
+      (last_statistics_.delay_integral - previous.delay_integral) / period_seconds;
+  load_ = {.delay_seconds = static_cast<float>(delay_seconds),
+           .utilization_percent =
+               static_cast<std::uint8_t>(100 * std::min(1.0, busy_seconds / period_seconds)),
+           .has_own_clients = has_own_clients || new_request_count > 0};
+  average_delay_seconds_ = update_average_delay(average_delay_seconds_, delay_seconds);
+  if (is_worth_moving(new_request_count / period_seconds)) move_connections(now);
   if (!has_own_clients) return;
   std::vector<LoopLoad> loads;
   loads.reserve(node_.workers.size());
   for (const Worker* worker : node_.workers) loads.push_back(worker->load_);
-  // An endpoint with fewer requests than the worker has active connections is not its main load.
-  const bool has_endpoint_clients =
-      new_request_count >= active_local_count + exchange_.get_lent_count();
-  const BalancingStep step = plan_balancing_step(
-      {index_, loads, active_local_count, exchange_.get_lent_count(), has_endpoint_clients});
+  const BalancingStep step =
+      plan_balancing_step({index_, loads, active_local_count, exchange_.get_lent_count()});
   exchange_.lend_active_connections(step.lend_to_index, step.lend_count);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     if (const std::size_t count = step.reclaim_counts[index]; count > 0) {
       exchange_.reclaim_connections(index, count);
     }
+  }
+}
+
+void Worker::move_connections(MonotonicTime now) {
+  std::vector<double> delays_seconds;
+  delays_seconds.reserve(node_.workers.size());
+  for (const Worker* worker : node_.workers)
+    delays_seconds.push_back(worker->average_delay_seconds_);
+  for (const auto& [port_index, port] : ports_) {
+    if (!port->is_endpoint()) continue;
+    const MoveStep step = plan_move_step(index_, delays_seconds, port->get_connections().size());
+    port->get_mover().move_connections(step, now - kMaxMovedIdleDuration);
   }
 }
 
@@ -233,10 +249,13 @@ void Worker::deliver_messages(std::span<const Message> messages) {
 void run_on_workers(NodeContext& node, const std::function<void(Worker&)>& task,
                     const std::function<void()>& on_finished) {
   const auto remaining_count = std::make_shared<std::atomic<std::size_t>>(node.workers.size());
+  node.placement->suspend_moves();
   for (Worker* worker : node.workers) {
     worker->post([=] {
       task(*worker);
-      if (--*remaining_count == 0) on_finished();
+      if (--*remaining_count > 0) return;
+      worker->get_node().placement->resume_moves();
+      on_finished();
     });
   }
 }

@@ -94,6 +94,7 @@ class Worker {
  private:
   void tick();
   void balance_connections(MonotonicTime now);
+  void move_connections(MonotonicTime now);
   void flush_broadcasts();
   void deliver_messages(std::span<const Message> messages);
 
@@ -112,6 +113,7 @@ class Worker {
   io::LoopStatistics last_statistics_;
   std::uint64_t endpoint_request_count_ = 0;  // This is from the last tick.
   std::atomic<LoopLoad> load_;  // This describes the last tick interval. Other workers read it.
+  std::atomic<double> average_delay_seconds_ = 0;  // Other workers read this too.
   SaturationMonitor saturation_monitor_{last_tick_time_};
   Histogram commit_latency_;
 

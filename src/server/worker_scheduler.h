@@ -4,7 +4,6 @@
 
 #include "io/backend.h"
 #include "io/event_loop.h"
-#include "log/client/log_client.h"
 #include "server/request_scheduler.h"
 
 namespace keelkv::server {
@@ -13,11 +12,9 @@ namespace keelkv::server {
 class WorkerScheduler final : private RequestScheduler::Host {
  public:
   // `flush_links` sends what sessions have queued for gateways and primaries.
-  WorkerScheduler(io::EventLoop& loop, log::LogClient& log_client,
-                  const commands::CommandTable& table, Duration write_timeout,
+  WorkerScheduler(io::EventLoop& loop, const commands::CommandTable& table, Duration write_timeout,
                   std::function<void()> flush_links)
       : loop_(loop),
-        log_client_(log_client),
         flush_links_(std::move(flush_links)),
         scheduler_(*this, table, write_timeout, &loop.get_backend().get_socket_wait_sampler()),
         slice_hook_(loop, [this] { run_slice(); }),
@@ -31,9 +28,6 @@ class WorkerScheduler final : private RequestScheduler::Host {
   void schedule_slice() override { slice_hook_.schedule(); }
   void schedule_wakeups() override { wakeup_hook_.schedule(); }
   void flush_links() override { flush_links_(); }
-  void start_confirmation() override {
-    if (log_client_.send_confirmation_requests()) loop_.flush_urgent_streams();
-  }
 
   void run_slice() {
     // A second slice would delay the output of the first.
@@ -46,7 +40,6 @@ class WorkerScheduler final : private RequestScheduler::Host {
   }
 
   io::EventLoop& loop_;
-  log::LogClient& log_client_;
   const std::function<void()> flush_links_;
   RequestScheduler scheduler_;
   io::IterationHook slice_hook_;

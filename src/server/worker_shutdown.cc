@@ -1,6 +1,7 @@
 #include "server/worker_shutdown.h"
 
 #include "server/client_port.h"
+#include "server/endpoint/endpoint_streams.h"
 
 namespace keelkv::server {
 namespace {
@@ -46,8 +47,11 @@ void WorkerShutdown::advance_phase() {
     enter_phase(Phase::kClosingIdle, now);
     for (const auto& [index, port] : worker_.get_ports()) port->close_sessions();
   }
+  // The locks of an answered transaction would otherwise wait for the timers of their shards.
+  const bool is_idle =
+      !has_sessions && worker_.get_endpoint_streams().get_sender().get_request_count() == 0;
   if (phase_ == Phase::kClosingIdle &&
-      (!has_sessions || has_lasted(worker_.get_node().configuration.server.write_timeout))) {
+      (is_idle || has_lasted(worker_.get_node().configuration.server.write_timeout))) {
     on_finished_();
     return;
   }

@@ -2,6 +2,8 @@
 
 #include "base/injection.h"
 #include "log/protocol/membership.h"
+#include "shard/lock_queue.h"
+#include "store/key_locks.h"
 
 namespace keelkv::shard {
 namespace {
@@ -19,6 +21,9 @@ std::optional<log::Position> find_quorum_end(const log::SessionStatus& status) {
 }
 
 }  // namespace
+
+AdmissionControl::AdmissionControl(ShardContext& context, ForkCoordinator& forks)
+    : context_(context), forks_(forks), lock_queue_(std::make_shared<LockQueue>()) {}
 
 Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Operation& request) {
   if (request.wait_reason == store::WaitReason::kLock) return wait_for_lock(gate);
@@ -63,6 +68,7 @@ bool AdmissionControl::has_reached_initial_end() const {
 }
 
 void AdmissionControl::handle_log_progress() {
+  wake_lock_waiters();
   if (!initial_end_) [[unlikely]] {
     initial_end_ = find_quorum_end(context_.session->get_status());
   }
@@ -127,12 +133,43 @@ void AdmissionControl::wait_for_clock_sample(ReplyGate& gate) {
 // A lock lasts as long as its write, so the wait times out only while no primary can end that.
 Admission AdmissionControl::wait_for_lock(ReplyGate& gate) {
   reach_injection_point("shard_lock_awaited");
-  forks_.add_lock_waiter();
+  store::LockConflict conflict;
+  if (!context_.is_offloaded())
+    std::swap(conflict, context_.database->get_key_locks().get_conflict());
+  if (conflict.is_empty() || conflict.oldest_age == store::AttemptId()) forks_.add_lock_waiter();
+  if (!conflict.is_empty()) {
+    if (!gate.lock_wait_) {
+      gate.lock_wait_ = std::make_unique<LockWait>(lock_queue_, gate.admission_waiter_,
+                                                   context_.session->get_last_lsn());
+    }
+    lock_queue_->add_claims(*gate.lock_wait_, conflict, context_.now);
+  }
   gate.time_wait_.record_completed_attempt();
   if (context_.role == Role::kPrimary) gate.time_wait_.forget_effective_time();
   if (context_.primary_node.empty()) return wait_for_admission(gate, unavailable_since_);
   context_.tracker->wait_for_state_change(gate.admission_waiter_);
   return Admission::kWait;
+}
+
+bool AdmissionControl::try_continue_lock_wait(ReplyGate& gate) {
+  if (!gate.lock_wait_ || reach_injection_point("bug_repeat_slow_request_at_lock")) return false;
+  const std::string& lock_name = gate.lock_wait_->get_lock_name();
+  if (lock_name.empty() ? !gate.lock_wait_->is_retry_futile(context_.now)
+                        : !context_.database->get_key_locks().get_parts().contains(lock_name)) {
+    return false;
+  }
+  gate.lock_wait_->renew_claims(context_.now);
+  context_.tracker->wait_for_state_change(gate.admission_waiter_);
+  return true;
+}
+
+void AdmissionControl::wake_lock_waiters() {
+  if (context_.is_offloaded()) return;
+  store::KeyLocks& locks = context_.database->get_key_locks();
+  if (!locks.has_released_hashes()) [[likely]] {
+    return;
+  }
+  for (const std::uint64_t hash : locks.take_released_hashes()) lock_queue_->wake_waiters(hash);
 }
 
 Admission AdmissionControl::wait_for_offload(ReplyGate& gate) {

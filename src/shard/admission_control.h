@@ -9,6 +9,8 @@
 
 namespace keelkv::shard {
 
+class LockQueue;
+
 enum class Access : std::uint8_t {
   kWrite,        // May write.
   kRead,         // Needs the primary.
@@ -41,8 +43,7 @@ enum class Admission : std::uint8_t {
 // Decides whether a request executes now, waits or is refused, and limits the backlog of writes.
 class AdmissionControl {
  public:
-  AdmissionControl(ShardContext& context, ForkCoordinator& forks)
-      : context_(context), forks_(forks) {}
+  AdmissionControl(ShardContext& context, ForkCoordinator& forks);
 
   Admission admit(ReplyGate& gate, const Operation& request) {
     if (exclusive_writer_ != nullptr && wait_for_exclusive_writer(gate, request)) [[unlikely]] {
@@ -64,9 +65,16 @@ class AdmissionControl {
   // Wakes the owner of `gate` at the next clock sample or tick. The first call for a request asks
   // the log's members for samples.
   void wait_for_clock_sample(ReplyGate& gate);
+  void wait_for_tick(ReplyGate& gate) const {
+    context_.tracker->wait_for_state_change(gate.admission_waiter_);
+  }
   void wait_for_commit(ReplyGate& gate, Lsn lsn) const {
     context_.tracker->wait_for_commit(gate.admission_waiter_, lsn);
   }
+
+  // Returns true, and wakes the owner of `gate` later, if the lock or claim at which its request
+  // has waited still exists. Precondition: admit() has just returned kExecute.
+  bool try_continue_lock_wait(ReplyGate& gate);
 
   // Makes the writes of other gates to `slot` wait for `duration`. With 0, they continue. A call
   // has no effect if it would pause writes for more than half of the time.
@@ -86,6 +94,10 @@ class AdmissionControl {
   // Call this after the copy has applied an entry, and after the log's status has changed.
   void handle_log_progress();
   void wake_slot_waiters();
+  // Call this after a write that may have deleted a lock record.
+  void wake_lock_waiters();
+
+  LockQueue& get_lock_queue() const { return *lock_queue_; }
 
   // Holds the nanoseconds from a sampled record's execution to its commit. The caller may reset it.
   Histogram& get_commit_latency() { return commit_latency_; }
@@ -104,6 +116,7 @@ class AdmissionControl {
 
   ShardContext& context_;
   ForkCoordinator& forks_;
+  const std::shared_ptr<LockQueue> lock_queue_;
   bool is_backlog_blocking_ = false;
   bool has_paused_keyless_command_ = false;
   bool is_waiting_for_clock_sample_ = false;

@@ -1,6 +1,7 @@
 #include "shard/command_runner.h"
 
 #include "base/injection.h"
+#include "shard/lock_queue.h"
 #include "shard/receipt.h"
 #include "shard/record_size.h"
 #include "store/key_expirer.h"
@@ -52,6 +53,9 @@ store::Transaction& CommandRunner::begin_command(ReplyGate& gate, const Operatio
                                                     .lsn = context_.session->get_last_lsn() + 1,
                                                     .located_key = request.located_key,
                                                     .time_bounds = bounds});
+  if (gate.lock_wait_) [[unlikely]] {
+    command_transaction_->set_lock_horizon(gate.lock_wait_->get_horizon());
+  }
   return *command_transaction_;
 }
 
@@ -90,8 +94,16 @@ bool CommandRunner::finish_command(ReplyGate& gate, const Operation& request,
   // A request without a reply has blocked or is about to fork, so this is not its final record.
   if (gate.receipt_source_ != nullptr && request.access == Access::kWrite &&
       !result.effects.empty() && reply_begin < gate.get_buffer().size()) {
-    gate.receipt_source_->write_receipt(std::string_view(gate.get_buffer()).substr(reply_begin),
-                                        record_buffer_);
+    const std::string_view reply = std::string_view(gate.get_buffer()).substr(reply_begin);
+    if (fits_beside_effects(reply.size(), result.effects.size())) [[likely]] {
+      // Appending the effects would otherwise copy a large reply again.
+      if (reply.size() > kMaxOrdinaryReplyBytes) [[unlikely]] {
+        record_buffer_.reserve(kMaxReceiptBytes + reply.size() + result.effects.size());
+      }
+      gate.receipt_source_->write_receipt(reply, record_buffer_);
+    } else {
+      gate.receipt_source_->write_receipt_without_reply(reply, record_buffer_);
+    }
     context_.log_transaction({.effects = record_buffer_.append(result.effects)}, dependency);
     record_buffer_.clear();
     if (record_buffer_.capacity() > kMaxReceiptBytes) record_buffer_.shrink_to_fit();

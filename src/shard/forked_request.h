@@ -12,7 +12,7 @@ namespace keelkv::shard {
 enum class ForkOutcome : std::uint8_t {
   kExecuted,
   kInterrupted,      // The term ended, or the transaction had to wait. Execute the request again.
-  kOutOfSpace,       // ForkedRequest::reserve_space() has refused.
+  kOutOfSpace,       // ForkedRequest::reserve_space() or reserve_receipt_space() has refused.
   kElementTooLarge,  // One element of the result exceeds store::kMaxEffectsBytes.
 };
 
@@ -46,6 +46,9 @@ class ForkedRequest {
   virtual SpaceDecision reserve_space(const SpaceUsage& /*usage*/) {
     return SpaceDecision::kGranted;
   }
+
+  // Directly precedes the commit of a record group. After kPending, the next tick repeats it.
+  virtual SpaceDecision reserve_receipt_space() { return SpaceDecision::kGranted; }
 
   // Adds small writes of locked keys to the transaction that commits a record group.
   virtual void extend_commit(store::Transaction& /*transaction*/) {}

@@ -32,7 +32,7 @@ GroupWriter::GroupWriter(ShardContext& context, const ForkKeys& keys,
     : context_(context),
       execution_(*execution),
       group_(std::make_unique<RecordGroup>(*context.database, keys.locked)),
-      begin_lsn_(context.session->append(encode_begin_record(keys))),
+      begin_lsn_(context.append_observed_record(encode_begin_record(keys))),
       begin_time_(now),
       encoder_(std::in_place, std::move(execution), context.make_task_runner(TaskLength::kShort)) {
   reach_injection_point("shard_group_begun");
@@ -53,7 +53,10 @@ std::optional<ForkOutcome> GroupWriter::run_step(MonotonicTime now) {
       reach_injection_point("shard_keep_group_open")) {
     return std::nullopt;
   }
-  return commit_group();
+  const SpaceDecision decision = execution_.request->reserve_receipt_space();
+  if (decision == SpaceDecision::kPending) return std::nullopt;
+  return decision == SpaceDecision::kGranted ? commit_group()
+                                             : abort_group(ForkOutcome::kOutOfSpace);
 }
 
 // Returns the reason if the finished execution must not commit.

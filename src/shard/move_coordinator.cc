@@ -4,6 +4,7 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "base/overloaded.h"
+#include "store/part_locks.h"
 
 namespace keelkv::shard {
 namespace {
@@ -49,6 +50,7 @@ void MoveCoordinator::correct_slots(MoveId finished_move_id, const std::vector<S
   state.owned_slots = slots;
   context_.execute_internal(
       [&](store::Transaction& transaction) {
+        store::PartLocks(transaction).abort_locks_in(changed_slots);
         for (const SlotRange range : make_slot_ranges(changed_slots))
           transaction.delete_slots(range);
         commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
@@ -97,16 +99,12 @@ void MoveCoordinator::process_message(std::string_view bytes, MonotonicTime now)
     return;
   }
   std::visit(Overloaded{[&](const ImportChunk& chunk) { target_.handle_chunk(chunk, now); },
-                        [&](const ImportFinish& finish) {
-                          target_.handle_finish(finish, /*is_source_being_read=*/false, {}, now);
-                        },
+                        [&](const ImportFinish& finish) { target_.handle_finish({finish}, now); },
                         [&](const ImportFinishDuringRead& request) {
-                          target_.handle_finish(request.finish, /*is_source_being_read=*/true, {},
-                                                now);
+                          target_.handle_finish({request.finish, /*is_during_read=*/true}, now);
                         },
                         [&](const ImportFinishWithOutcomes& request) {
-                          target_.handle_finish(request.finish, request.is_during_read,
-                                                request.outcomes, now);
+                          target_.handle_finish(request, now);
                         },
                         [&](const ImportReply& reply) { source_.handle_reply(reply, now); }},
              *message);

@@ -3,7 +3,9 @@
 #include "base/check.h"
 #include "base/injection.h"
 #include "base/logging.h"
+#include "shard/lock_queue.h"
 #include "shard/outcome_keeper.h"
+#include "store/key_locks.h"
 #include "store/keyspace_reader.h"
 #include "store/snapshot/slot_exporter.h"
 
@@ -29,6 +31,9 @@ constexpr Duration kProgressTimeoutPerByte = 250ns;
 // Code that changes all the time takes only a small part of the transfer.
 constexpr Duration kMinCodeInterval = 10ms;
 constexpr Duration kCodeIntervalPerByte = 250ns;
+// A lock whose home is unavailable must not stop the other transactions of the slots for long.
+constexpr Duration kMaxDrainDuration = 250ms;
+constexpr Duration kDrainInterval = 1s;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kProblemTimeout = 10s;
 constexpr Duration kAttemptRetryDelay = 100ms;
@@ -42,7 +47,9 @@ constexpr std::string_view kOversizedCodeReason =
 bool has_keys(store::Transaction& transaction, const std::vector<SlotRange>& ranges) {
   for (const SlotRange range : ranges) {
     for (Slot slot = range.first; slot <= range.last; ++slot) {
-      if (store::KeyspaceReader(transaction).count_keys_in_slot(slot) > 0) return true;
+      if (store::KeyspaceReader(transaction).count_keys_in_slot(slot) > 0 ||
+          transaction.must_wait())
+        return true;
     }
   }
   return false;
@@ -305,8 +312,26 @@ void MoveSource::handle_chunks_received(const ImportReply& reply, MonotonicTime 
   }
   attempt.freeze_deadline = std::min(attempt.freeze_deadline, now + kMaxFreezeDelay);
   if (remaining_bytes <= kPreferredBytesAtFreeze || now >= attempt.freeze_deadline) {
-    freeze_slots(now);
+    if (drain_locks(now)) freeze_slots(now);
   }
+}
+
+// Returns whether the slots have no locks. Otherwise they get no new ones for a while.
+bool MoveSource::drain_locks(MonotonicTime now) {
+  const SlotSet slots = make_slot_set(move_->slots);
+  LockQueue& queue = admission_.get_lock_queue();
+  if (!context_.database->get_key_locks().has_part_in(slots) ||
+      reach_injection_point("bug_freeze_locked_slot")) {
+    queue.claim_slots({}, now);
+    next_drain_time_ = now;
+    return true;
+  }
+  progress_->stall_reason = "a transaction across shards has locked keys of its slots";
+  if (now >= next_drain_time_) {
+    queue.claim_slots(slots, now + kMaxDrainDuration);
+    next_drain_time_ = now + kDrainInterval;
+  }
+  return false;
 }
 
 void MoveSource::freeze_slots(MonotonicTime now) {
@@ -340,11 +365,12 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
                       .code = attempt_ ? attempt_->unsent_code : std::nullopt,
                       .expiry_watermark = context_.database->get_expiry_watermark()};
   // The freeze has committed, so the table has every receipt of the slots.
-  if (const OutcomeTable& table = context_.outcomes->get_table(); !table.is_empty()) {
-    const std::string outcomes = table.encode_export(frozen.slots);
-    context_.send_message(
-        frozen.peer_shard,
-        ImportFinishWithOutcomes{std::move(finish), reads_.is_being_read(now), outcomes});
+  if (const OutcomeTable& table = context_.outcomes->get_table();
+      !table.is_empty() || context_.host.get_cluster_version() >= ClusterVersion::k4) {
+    const std::string outcomes = table.is_empty() ? "" : table.encode_export(frozen.slots);
+    context_.send_message(frozen.peer_shard,
+                          ImportFinishWithOutcomes{std::move(finish), reads_.is_being_read(now),
+                                                   outcomes, context_.applied_lsn});
   } else if (reads_.is_being_read(now)) {
     context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
   } else {

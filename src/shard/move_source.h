@@ -95,6 +95,7 @@ class MoveSource {
   std::optional<FreezeRequest> make_freeze_request(MonotonicTime now);
   void update_flush_counts(const FlushCounts& target_flushes);
   void handle_chunks_received(const ImportReply& reply, MonotonicTime now);
+  bool drain_locks(MonotonicTime now);
   void freeze_slots(MonotonicTime now);
   void request_outcome(const SlotTransfer& frozen, MonotonicTime now);
   void record_outcome(ImportOutcome outcome, MonotonicTime now);
@@ -111,6 +112,7 @@ class MoveSource {
   std::optional<MonotonicTime> freeze_time_;
   std::uint64_t attempt_count_ = 0;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
+  MonotonicTime next_drain_time_ = MonotonicTime::min();
   MonotonicTime next_outcome_request_time_ = MonotonicTime::min();
 };
 

@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "commands/scripting/stored_code.h"
 #include "log/protocol/entry.h"
+#include "shard/causes.h"
 #include "shard/outcome_keeper.h"
 #include "store/effect_applier.h"
 #include "store/key_expirer.h"
@@ -213,8 +214,8 @@ Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_im
       &state);
 }
 
-void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_read,
-                               std::string_view outcomes, MonotonicTime now) {
+void MoveTarget::handle_finish(const ImportFinishWithOutcomes& request, MonotonicTime now) {
+  const ImportFinish& finish = request.finish;
   const SlotOwnership& ownership = context_.slots;
   if (!context_.is_accepting_commands || ownership.has_uncommitted_state() ||
       reach_injection_point("move_target_ignores_finish")) {
@@ -238,10 +239,12 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
               context_.database->get_digest(make_slot_set(transfer.slots)) == finish.digest) &&
              !is_flush_pending(finish.repeated_flushes)) {
     // The source has used its permission late, and may no longer know of this client's read.
-    is_source_being_read |=
-        is_keyless_pause_overdue(now) && admission_.has_paused_keyless_command();
-    if (!outcomes.empty()) context_.outcomes->log_import(outcomes);
-    send_reply(take_ownership(finish, is_source_being_read), transfer, owned_outcome);
+    const bool is_source_being_read =
+        request.is_during_read ||
+        (is_keyless_pause_overdue(now) && admission_.has_paused_keyless_command());
+    if (!request.outcomes.empty()) context_.outcomes->log_import(request.outcomes);
+    send_reply(take_ownership(finish, is_source_being_read, request.source_lsn), transfer,
+               owned_outcome);
   } else {
     reach_injection_point("move_target_refusing");
     send_reply(supersede_import(transfer, /*is_importing=*/false), transfer,
@@ -249,7 +252,8 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
   }
 }
 
-Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source_being_read) {
+Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source_being_read,
+                                      Lsn source_lsn) {
   reach_injection_point("move_target_taking_ownership");
   SlotState state = context_.slots.get_state();
   state.owned_slots =
@@ -265,6 +269,7 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source
   return context_.execute_internal(
       [&](store::Transaction& transaction) {
         commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
+        if (source_lsn != 0) record_cause(transaction, {finish.transfer.peer_shard, source_lsn});
         if (is_source_being_read) {
           commands::count_shard_event(transaction, commands::ShardEvent::kSlotChangeDuringRead);
         }

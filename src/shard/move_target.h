@@ -15,8 +15,7 @@ class MoveTarget {
       : context_(context), admission_(admission) {}
 
   void handle_chunk(const ImportChunk& chunk, MonotonicTime now);
-  void handle_finish(const ImportFinish& finish, bool is_source_being_read,
-                     std::string_view outcomes, MonotonicTime now);
+  void handle_finish(const ImportFinishWithOutcomes& request, MonotonicTime now);
   void tick(MonotonicTime now);
   void begin_term(MonotonicTime now) { reads_.record_read(now); }
   void end_term();
@@ -45,7 +44,7 @@ class MoveTarget {
   void resume_keyless_commands();
   // Deletes what an earlier attempt imported, and commits `transfer` as the latest one.
   Dependency supersede_import(const SlotTransfer& transfer, bool is_importing);
-  Dependency take_ownership(const ImportFinish& finish, bool is_source_being_read);
+  Dependency take_ownership(const ImportFinish& finish, bool is_source_being_read, Lsn source_lsn);
   void send_reply(const Dependency& dependency, const SlotTransfer& transfer, ImportOutcome outcome,
                   FlushCounts flushes = {}, bool may_freeze = false);
 

@@ -29,6 +29,7 @@ void OutcomeKeeper::add_pending(std::string_view bytes, bool is_receipt) {
   const PendingHeader header{context_.session->get_last_lsn() + 1,
                              static_cast<std::uint32_t>(bytes.size()), is_receipt};
   pending_.get_tail().append(reinterpret_cast<const char*>(&header), sizeof(header)).append(bytes);
+  pending_large_bytes_ += get_large_reply_bytes(bytes.size());
 }
 
 [[gnu::always_inline]] inline std::size_t OutcomeKeeper::visit_pending(
@@ -52,6 +53,7 @@ Lsn OutcomeKeeper::log_change(std::string_view record) {
 void OutcomeKeeper::apply_committed(Lsn commit_lsn) {
   pending_.remove_prefix(
       visit_pending(commit_lsn, [this](const PendingHeader& header, std::string_view bytes) {
+        pending_large_bytes_ -= get_large_reply_bytes(bytes.size());
         const Status status = apply_to_table(table_, header.is_receipt, bytes);
         KEELKV_CHECK(status.has_value(), "LSN {}: {}", header.lsn, status.error().message);
         if (!header.is_receipt) [[unlikely]] {
@@ -108,7 +110,7 @@ void OutcomeKeeper::end_term() {
   origins_.clear();
   pending_ = {};
   acknowledged_origin_ids_.clear();
-  omitted_reply_bytes_ = uncommitted_import_count_ = 0;
+  pending_large_bytes_ = omitted_reply_bytes_ = uncommitted_import_count_ = 0;
   is_expiry_uncommitted_ = false;
   next_expiry_time_ = MonotonicTime::min();
 }
@@ -155,11 +157,70 @@ void OutcomeKeeper::log_fence(Origin& origin, Path path, Stamp stamp) {
 }
 
 // An origin that never acknowledges must not shorten the receipts of the others.
-bool OutcomeKeeper::is_space_short(const Origin& origin) const {
+inline bool OutcomeKeeper::has_many_ordinary_replies(const Origin& origin) const {
   const std::size_t max_bytes = context_.options.max_outcome_bytes;
-  return origin.entry->stored_replies.get_size_bytes() + pending_.size() > max_bytes / 4 ||
-         table_.get_reply_bytes() + pending_.size() > max_bytes / 4 * 3 ||
+  const StoredReplies& replies = origin.entry->stored_replies;
+  const std::size_t pending_bytes = pending_.size() - pending_large_bytes_;
+  const std::size_t total_bytes = table_.get_reply_bytes() + pending_bytes;
+  return replies.get_size_bytes() - replies.get_large_bytes() + pending_bytes > max_bytes / 4 ||
+         (total_bytes > max_bytes / 4 * 3 &&
+          total_bytes - table_.count_large_bytes() > max_bytes / 4 * 3);
+}
+
+bool OutcomeKeeper::fits_among_large_replies(std::size_t reply_bytes) const {
+  return reply_bytes + pending_large_bytes_ + table_.count_large_bytes() <= get_max_large_bytes();
+}
+
+bool OutcomeKeeper::is_space_short(const Origin& origin) const {
+  return has_many_ordinary_replies(origin) ||
          context_.session->get_status().space_level != SpaceLevel::kAvailable;
+}
+
+bool OutcomeKeeper::can_store_large_reply(std::size_t reply_bytes) const {
+  // The record, the log's buffers and the table each hold the reply for a while.
+  constexpr std::size_t kCopyCount = 8;
+  return fits_among_large_replies(reply_bytes) &&
+         kCopyCount * (reply_bytes + pending_large_bytes_) <=
+             context_.host.get_import_headroom_bytes();
+}
+
+bool OutcomeKeeper::is_above_soft_limit(const Origin& origin, std::size_t reply_bytes) const {
+  return has_many_ordinary_replies(origin) ||
+         (reply_bytes > kMaxOrdinaryReplyBytes && !fits_among_large_replies(reply_bytes));
+}
+
+// A crashed origin acknowledges nothing until it expires, so the origins with a stream may take
+// only a part of the table. The rest of the distance to is_table_full() is for small replies.
+bool OutcomeKeeper::is_within_hard_limits(std::size_t reply_bytes) const {
+  const std::size_t max_bytes = context_.options.max_outcome_bytes;
+  const bool is_large = reply_bytes > kMaxOrdinaryReplyBytes;
+  const std::size_t total_bytes = table_.get_reply_bytes() + pending_.size();
+  if (total_bytes + reply_bytes <= max_bytes / 2) return !is_large || pending_large_bytes_ == 0;
+  if (total_bytes + reply_bytes > max_bytes / 8 * 13) return false;
+  // These two count only replies of the same class.
+  std::size_t class_bytes =
+      is_large ? pending_large_bytes_ : pending_.size() - pending_large_bytes_;
+  std::size_t connected_bytes = class_bytes;
+  table_.visit_origins([&](const OriginEntry& entry) {
+    const StoredReplies& replies = entry.stored_replies;
+    const std::size_t byte_count =
+        is_large ? replies.get_large_bytes() : replies.get_size_bytes() - replies.get_large_bytes();
+    class_bytes += byte_count;
+    const auto origin = origins_.find(entry.id);
+    if (origin != origins_.end() && !origin->second.recorders.empty())
+      connected_bytes += byte_count;
+  });
+  const bool fits = connected_bytes + reply_bytes <= max_bytes / 16 * 13;
+  return is_large ? pending_large_bytes_ == 0 && (fits || connected_bytes == 0)
+                  : fits && class_bytes + reply_bytes <= max_bytes / 8 * 7;
+}
+
+// A slot move must be able to log the whole table as one record.
+bool OutcomeKeeper::is_table_full() const {
+  const std::size_t max_bytes = context_.options.max_outcome_bytes;
+  const std::size_t total_bytes = table_.get_reply_bytes();
+  return total_bytes > max_bytes &&
+         (total_bytes > max_bytes / 4 * 7 || total_bytes - table_.count_large_bytes() > max_bytes);
 }
 
 Stamp OutcomeKeeper::get_max_stamp(const Origin& origin) const {
@@ -204,13 +265,14 @@ void OutcomeKeeper::tick() {
       origin.has_new_receipt = false;
       return !origin.deletion_due_time;
     });
+    are_deletions_requested_ = false;
   }
   if (!is_expiry_uncommitted_) expire_origins();
 }
 
 bool OutcomeKeeper::is_deletion_due(const Origin& origin) const {
   if (origin.entry == nullptr || origin.fence_lsn != 0) return false;
-  return origin.has_unlogged_abandonment() ||
+  return origin.has_unlogged_abandonment() || are_deletions_requested_ ||
          (context_.now >= *origin.deletion_due_time && !origin.has_new_receipt) ||
          origin.entry->stored_replies.get_size_bytes() >= origin.undeleted_bytes + kMinDeletedBytes;
 }
@@ -256,7 +318,7 @@ std::vector<Stamp> OutcomeKeeper::list_stored_stamps(const OriginEntry& entry) c
 // --- Expiry ---
 
 void OutcomeKeeper::expire_origins() {
-  const bool is_full = table_.get_reply_bytes() > context_.options.max_outcome_bytes;
+  const bool is_full = is_table_full();
   const Duration timeout = context_.options.origin_timeout;
   if (!is_full && context_.now < next_expiry_time_) return;
   next_expiry_time_ = context_.now + std::min<Duration>(timeout / 4, 10s);

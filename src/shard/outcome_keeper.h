@@ -92,6 +92,14 @@ class OutcomeKeeper {
   void schedule_deletion(Origin& origin);
   // Returns whether the receipts of `origin` must be small, because memory or log space is short.
   bool is_space_short(const Origin& origin) const;
+  // Returns whether a receipt may have a reply above kMaxOrdinaryReplyBytes.
+  bool can_store_large_reply(std::size_t reply_bytes) const;
+  // Returns whether the replies of `origin`, or those of the shard, have reached their soft limit.
+  bool is_above_soft_limit(const Origin& origin, std::size_t reply_bytes) const;
+  // Returns whether a reply that must be stored is within the hard limits.
+  bool is_within_hard_limits(std::size_t reply_bytes) const;
+  // A write waits for space, so the next tick deletes every acknowledged reply.
+  void request_deletions() { are_deletions_requested_ = true; }
   // Returns the highest stamp that is accepted, which keeps the horizon from overflowing.
   Stamp get_max_stamp(const Origin& origin) const;
 
@@ -113,6 +121,10 @@ class OutcomeKeeper {
   // Ends the recorders below `path`, or all of them.
   static void end_recorders(Origin& origin, std::optional<Path> path);
 
+  std::size_t get_max_large_bytes() const { return context_.options.max_outcome_bytes / 2; }
+  bool has_many_ordinary_replies(const Origin& origin) const;
+  bool fits_among_large_replies(std::size_t reply_bytes) const;
+  bool is_table_full() const;
   bool is_deletion_due(const Origin& origin) const;
   void log_deletion(Origin& origin);
   std::vector<Stamp> list_stored_stamps(const OriginEntry& entry) const;
@@ -123,9 +135,11 @@ class OutcomeKeeper {
   FifoBuffer<std::string> pending_;  // Each uncommitted change follows its PendingHeader.
   absl::node_hash_map<OriginId, Origin> origins_;
   std::vector<OriginId> acknowledged_origin_ids_;  // These have a `deletion_due_time`.
+  std::size_t pending_large_bytes_ = 0;            // This part of `pending_` is in large changes.
   std::size_t omitted_reply_bytes_ = 0;
   std::size_t uncommitted_import_count_ = 0;
   bool is_expiry_uncommitted_ = false;
+  bool are_deletions_requested_ = false;
   MonotonicTime next_expiry_time_ = MonotonicTime::min();
 };
 

@@ -1,5 +1,7 @@
 #include "shard/outcome_recorder.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/check.h"
 #include "base/injection.h"
 #include "base/threshold.h"
@@ -14,10 +16,7 @@ namespace {
 // stream rarely need a second one.
 constexpr Threshold kFenceMarginMicroseconds{"fence_margin_microseconds", 1'000'000, 1, 100'000};
 constexpr Threshold kMaxCarriedBytes{"carried_reply_bytes", KeptReplies::kMaxCarriedBytes, 1, 512};
-constexpr std::size_t kMaxReplyBytes = kMiB - kKiB;
-// The writes that full disks still admit, such as GETEX or LPOP, must remain small records.
-constexpr std::size_t kMaxReplyBytesWithShortSpace = 256;
-static_assert(KeptReplies::kMaxCarriedBytes + kMaxReplyBytes + kKiB <= kMaxReceiptBytes);
+static_assert(KeptReplies::kMaxCarriedBytes + kMaxOrdinaryReplyBytes + kKiB <= kMaxReceiptBytes);
 
 // Returns the stamp below which `acknowledgement` covers every request.
 Stamp get_contiguous_end(const Acknowledgement& acknowledgement) {
@@ -49,6 +48,8 @@ struct OutcomeRecorder::State {
   Stamp max_stamp = 0;  // It is 0 until the fence has committed.
   Acknowledgement early_acknowledgement;
   KeptReplies kept_replies;
+  // This has the stamp of each client's unacknowledged reply above the table's soft limit.
+  absl::flat_hash_map<ClientId, Stamp> excess_reply_stamps;
   std::shared_ptr<const void> write_permit = std::make_shared<char>();
 };
 
@@ -113,7 +114,7 @@ Decision OutcomeRecorder::check_request(const RequestIdentity& request, bool may
   }
   if (!may_write || request.client_end_stamp >= request.stamp) return {};
   const std::size_t max_bytes = state.keeper.is_space_short(*state.origin)
-                                    ? kMaxReplyBytesWithShortSpace
+                                    ? kMaxAlwaysStoredReplyBytes
                                     : kMaxCarriedBytes.get();
   if (state.kept_replies.can_carry(request, state.get_acknowledgement(), max_bytes,
                                    state.shard.get_slot_ownership().get_served_slots())) {
@@ -175,15 +176,39 @@ Decision OutcomeRecorder::check_with_table(const RequestIdentity& request, Reply
   return {match.precedes_write ? Verdict::kOutOfOrder : Verdict::kExecute};
 }
 
+bool OutcomeRecorder::is_reply_within_soft_limits(std::size_t reply_bytes) const {
+  if (reply_bytes <= kMaxAlwaysStoredReplyBytes) return true;
+  const OutcomeKeeper& keeper = state_->keeper;
+  return status_ == Verdict::kExecute && !keeper.is_space_short(*state_->origin) &&
+         (reply_bytes <= kMaxOrdinaryReplyBytes || keeper.can_store_large_reply(reply_bytes));
+}
+
+// Above the soft limit a client gets one reply at a time, so that one which does not read its
+// pipeline's replies leaves space for the others.
+bool OutcomeRecorder::has_reply_space(const RequestIdentity& request, std::size_t reply_bytes) {
+  if (status_ != Verdict::kExecute) return false;
+  State& state = *state_;
+  const auto excess = state.excess_reply_stamps.find(request.client_id);
+  const bool follows_excess_reply = excess != state.excess_reply_stamps.end() &&
+                                    excess->second >= request.client_end_stamp &&
+                                    state.keeper.is_above_soft_limit(*state.origin, reply_bytes);
+  if (!follows_excess_reply && state.keeper.is_within_hard_limits(reply_bytes)) return true;
+  state.keeper.request_deletions();
+  return false;
+}
+
 void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_view reply,
-                                    std::string& output) {
+                                    std::string& output, ReplyStorage storage) {
   State& state = *state_;
   KEELKV_CHECK(status_ == Verdict::kExecute && state.origin->entry != nullptr,
                "request {} writes on a path that is not open", request.stamp);
   OutcomeKeeper::Origin& origin = *state.origin;
-  if (reply.size() > kMaxReplyBytesWithShortSpace &&
-      (reply.size() > kMaxReplyBytes || state.keeper.is_space_short(origin))) [[unlikely]] {
-    state.keeper.keep_omitted_reply(origin, request, std::exchange(reply, {}));
+  if (storage == ReplyStorage::kNever || !is_reply_within_soft_limits(reply.size())) [[unlikely]] {
+    if (storage != ReplyStorage::kAlways) {
+      state.keeper.keep_omitted_reply(origin, request, std::exchange(reply, {}));
+    } else if (state.keeper.is_above_soft_limit(origin, reply.size())) {
+      state.excess_reply_stamps[request.client_id] = request.stamp;
+    }
   }
   // A reply may be deleted only once the log has the paths on which its request was abandoned.
   Stamp end_stamp = get_contiguous_end(origin.acknowledgement);
@@ -203,11 +228,12 @@ void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_
     state.kept_replies.carry_replies(request, origin.acknowledgement, origin.last_stamp, body);
   }
   end = store_reply_header(end, make_reply_header(request, reply), origin.last_stamp);
-  body.append(buffer, end - buffer).append(reply);
-  state.keeper.add_receipt(body);
-  end = store_varint(buffer + 1, body.size());
+  body.append(buffer, end - buffer);
+  const std::size_t body_bytes = body.size() + reply.size();
+  end = store_varint(buffer + 1, body_bytes);
   buffer[0] = static_cast<char>(RecordType::kOriginReceipt);
-  output.append(buffer, end - buffer).append(body);
+  output.append(buffer, end - buffer).append(body).append(reply);
+  state.keeper.add_receipt(std::string_view(output).substr(output.size() - body_bytes));
 }
 
 void OutcomeRecorder::keep_reply(const RequestIdentity& request, std::string_view reply,
@@ -220,6 +246,11 @@ void OutcomeRecorder::acknowledge(const Acknowledgement& acknowledgement) {
   State& state = *state_;
   state.kept_replies.drop_acknowledged(acknowledgement);
   state.keeper.drop_omitted_replies(*state.origin, acknowledgement);
+  if (!state.excess_reply_stamps.empty()) [[unlikely]] {
+    absl::erase_if(state.excess_reply_stamps, [&](const auto& entry) {
+      return is_acknowledged(acknowledgement, entry.second);
+    });
+  }
   Acknowledgement& latest = state.get_acknowledgement();
   latest.abandoned_attempt = std::max(latest.abandoned_attempt, acknowledgement.abandoned_attempt);
   if (acknowledgement.end_stamp >= latest.end_stamp) {

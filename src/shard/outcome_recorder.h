@@ -55,6 +55,13 @@ struct Decision {
   Stamp floor = 0;  // With kStaleStamp, only higher stamps can execute.
 };
 
+// Selects whether a receipt has its own reply. If not, only the primary's memory has it.
+enum class ReplyStorage : std::uint8_t {
+  kWithinSoftLimits,
+  kAlways,  // This requires OutcomeRecorder::has_reply_space().
+  kNever,
+};
+
 class OutcomeRecorder {
  public:
   class Owner {
@@ -82,8 +89,14 @@ class OutcomeRecorder {
   // Call it in the order of each client's requests. It may be repeated until the request has a
   // reply. An ordinary request costs a few comparisons.
   Decision check_request(const RequestIdentity& request, bool may_write, ReplyGate& gate);
+  // Returns whether a receipt would have a reply of `reply_bytes` with kWithinSoftLimits.
+  bool is_reply_within_soft_limits(std::size_t reply_bytes) const;
+  // Returns whether the table can take such a reply beyond those limits. Otherwise ask again after
+  // the shard's next tick. The caller checks the memory and the log's space.
+  bool has_reply_space(const RequestIdentity& request, std::size_t reply_bytes);
   // Appends the receipt of the record that is about to be logged.
-  void write_receipt(const RequestIdentity& request, std::string_view reply, std::string& output);
+  void write_receipt(const RequestIdentity& request, std::string_view reply, std::string& output,
+                     ReplyStorage storage = ReplyStorage::kWithinSoftLimits);
   // Keeps the reply or refusal of a request without a receipt, which the receipt of a later write
   // may have to carry. The shard does not interpret `outcome`.
   void keep_reply(const RequestIdentity& request, std::string_view reply, std::uint8_t outcome);

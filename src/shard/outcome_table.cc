@@ -112,6 +112,13 @@ void OutcomeTable::visit_origins(absl::FunctionRef<void(const OriginEntry&)> vis
   }
 }
 
+std::size_t OutcomeTable::count_large_bytes() const {
+  std::size_t byte_count = 0;
+  visit_origins(
+      [&](const OriginEntry& entry) { byte_count += entry.stored_replies.get_large_bytes(); });
+  return byte_count;
+}
+
 // A queue's capacity is about twice its size.
 std::size_t OutcomeTable::get_memory_bytes() const {
   constexpr std::size_t kOverheadBytesPerOrigin = 96;

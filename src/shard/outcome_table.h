@@ -39,6 +39,8 @@ class OutcomeTable {
   bool is_empty() const { return indexes_.empty() && horizon_ == 0; }
   std::size_t get_origin_count() const { return indexes_.size(); }
   std::size_t get_reply_bytes() const { return reply_bytes_; }
+  // Sums StoredReplies::get_large_bytes() over all origins.
+  std::size_t count_large_bytes() const;
   std::size_t get_memory_bytes() const;
 
   // Returns the record that turns any table into this one.

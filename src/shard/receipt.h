@@ -14,8 +14,12 @@
 
 namespace keelkv::shard {
 
-// This bounds everything that a receipt adds to its record.
+// This bounds everything that a receipt adds to its record, apart from a large reply.
 inline constexpr std::size_t kMaxReceiptBytes = kMiB + (64 * kKiB);
+// A receipt has a reply of up to this size even while memory or log space is short.
+inline constexpr std::size_t kMaxAlwaysStoredReplyBytes = 256;
+// A larger reply has a separate limit, so that a few of them do not displace all others.
+inline constexpr std::size_t kMaxOrdinaryReplyBytes = kMiB - kKiB;
 
 struct Receipt {
   Lsn fence_lsn = 0;  // The LSN of its fence record identifies a stream.
@@ -52,6 +56,10 @@ class ReceiptSource {
 
   // Appends the receipt of the running request, whose record is about to be logged.
   virtual void write_receipt(std::string_view reply, std::string& output) = 0;
+  // Replaces write_receipt() if the record has no space for the reply.
+  virtual void write_receipt_without_reply(std::string_view /*reply*/, std::string& output) {
+    write_receipt({}, output);
+  }
 };
 
 // Represents a gateway's view of its copy's log. These calls come from the log client, so they may

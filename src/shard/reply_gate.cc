@@ -5,6 +5,7 @@
 
 #include "base/buffer_retention.h"
 #include "base/injection.h"
+#include "shard/lock_queue.h"
 #include "store/types/memory.h"
 
 namespace keelkv::shard {
@@ -154,6 +155,12 @@ void ReplyGate::set_reply_kind(std::size_t position, ReplyKind kind) {
   marks_.back().end = std::min(marks_.back().end, buffer_.size());
   marks_.back().kind = kind;
 }
+
+ReplyGate::ReplyGate(Owner& owner) : reply_waiter_(owner), admission_waiter_(owner) {}
+
+ReplyGate::~ReplyGate() = default;
+
+void ReplyGate::destroy_lock_wait() { std::exchange(lock_wait_, nullptr)->end(); }
 
 void ReplyGate::free_if_empty() {
   if (!buffer_.empty() || !marks_.empty()) return;

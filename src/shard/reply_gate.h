@@ -17,6 +17,7 @@ namespace keelkv::shard {
 // Names the requests that a client must not resend after a refusal.
 enum class ReplyKind : std::uint8_t { kPlain, kWatchedBlock, kTimedPop };
 
+class LockWait;
 class ReceiptSource;
 
 // No stock client resends a command after this error.
@@ -69,12 +70,21 @@ class ReplyGate {
     virtual bool try_offer(Lsn lsn) = 0;
   };
 
-  explicit ReplyGate(Owner& owner) : reply_waiter_(owner), admission_waiter_(owner) {}
+  explicit ReplyGate(Owner& owner);
+  ~ReplyGate();
 
   std::string& get_buffer() { return buffer_; }
   TimeWait& get_time_wait() { return time_wait_; }
   bool is_waiting_for_backlog() const { return backlog_wait_.ticket != 0; }
   void end_backlog_wait() { backlog_wait_.ticket = 0; }
+  // The result is null unless the current request has waited for the lock of a prepared part.
+  const LockWait* find_lock_wait() const { return lock_wait_.get(); }
+  // Call this at the end of each request.
+  void end_lock_wait() {
+    if (lock_wait_) [[unlikely]] {
+      destroy_lock_wait();
+    }
+  }
   std::size_t get_held_bytes() const { return buffer_.size() - released_bytes_; }
   std::size_t get_held_reply_count() const { return marks_.size() - first_mark_index_; }
   bool is_empty() const { return get_held_bytes() == 0 && get_held_reply_count() == 0; }
@@ -169,6 +179,7 @@ class ReplyGate {
   void move_bytes(std::size_t end, std::string& output);
   void pass_ungated_bytes(std::size_t end, Consumer& consumer);
   void pass_reply(const Mark& mark, Lsn uncommitted_lsn, Consumer& consumer);
+  void destroy_lock_wait();
   void clear();
   void compact();
 
@@ -185,6 +196,7 @@ class ReplyGate {
   OwnerWaiter admission_waiter_;
   TimeWait time_wait_;
   BacklogWait backlog_wait_;
+  std::unique_ptr<LockWait> lock_wait_;
 };
 
 }  // namespace keelkv::shard

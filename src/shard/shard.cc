@@ -33,6 +33,13 @@ Dependency Shard::try_log_fence(std::string_view gateway_node) {
           context_.tracker->get_active_term_id(), true};
 }
 
+UnixMilliseconds Shard::read_expiry_horizon() const {
+  const MonotonicTime now = context_.host.read_monotonic_clock();
+  const log::ShardTime time =
+      context_.session->get_clock().compute_time(now, context_.host.read_wall_clock());
+  return compute_time_bounds(time, /*is_primary=*/true).future_from_ms;
+}
+
 std::size_t Shard::get_memory_bytes() const {
   return context_.database->get_memory_bytes() + context_.outcomes->get_memory_bytes();
 }

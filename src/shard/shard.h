@@ -32,11 +32,17 @@ class Shard final {
     return admission_.admit(gate, request);
   }
   void wait_for_clock_sample(ReplyGate& gate) { admission_.wait_for_clock_sample(gate); }
+  // Wakes the owner of `gate` at the next tick, or at an earlier change of the shard's state.
+  void wait_for_tick(ReplyGate& gate) { admission_.wait_for_tick(gate); }
   // Wakes the owner of `gate` when the term commits `lsn` or ends.
   void wait_for_commit(ReplyGate& gate, Lsn lsn) { admission_.wait_for_commit(gate, lsn); }
   void pause_other_writers(const ReplyGate& gate, Slot slot, Duration duration) {
     admission_.pause_other_writers(gate, slot, duration);
   }
+
+  LockQueue& get_lock_queue() const { return admission_.get_lock_queue(); }
+  bool try_continue_lock_wait(ReplyGate& gate) { return admission_.try_continue_lock_wait(gate); }
+  void wake_lock_waiters() { admission_.wake_lock_waiters(); }
 
   // Runs `command(store::Transaction&)`, which appends its reply to the gate's buffer, and logs its
   // writes as one record. Precondition: admit() has just returned kExecute.
@@ -130,6 +136,8 @@ class Shard final {
   const std::string& get_primary_node() const { return context_.primary_node; }
   // Returns the shard's time now, for a timestamp.
   UnixMilliseconds read_unix_time() const { return context_.read_unix_time(); }
+  // Returns the time from which a primary treats every deadline as a future one now.
+  UnixMilliseconds read_expiry_horizon() const;
   // Returns the level that limits writes. After each snapshot, kCritical counts as kLow until the
   // shard has logged an allowance, so that small deletions and deadlines proceed in portions.
   SpaceLevel get_log_space_level() const { return context_.get_log_space_level(); }
@@ -157,8 +165,10 @@ class Shard final {
   SlowCommandRunner& get_slow_command_runner() { return slow_commands_; }
   CopyRebuilder& get_rebuilder() { return rebuilder_; }
 
-  // Both may be null. The observer also applies to a database that replaces the present one.
+  // Each may be null. The key observer also applies to a database that replaces the present one.
   void set_key_observer(store::KeyObserver* observer);
+  void set_record_observer(RecordObserver* observer) { context_.record_observer = observer; }
+  bool has_record_observer() const { return context_.record_observer != nullptr; }
   void set_receipt_listener(ReceiptListener* listener) { replayer_.set_receipt_listener(listener); }
 
  private:

@@ -79,7 +79,7 @@ Dependency ShardContext::execute_internal(absl::FunctionRef<void(store::Transact
 
 Lsn ShardContext::append_change(std::string_view record) const {
   if (reach_injection_point("bug_omit_digest")) return session->append(record);
-  return session->append_prefixed(encode_digest_prefix(*database), record);
+  return append_observed_record(record, encode_digest_prefix(*database));
 }
 
 SpaceLevel ShardContext::get_log_space_level() const {

@@ -37,6 +37,14 @@ struct ShardOptions {
   std::size_t max_outcome_bytes = 64 * kMiB;
 };
 
+// Learns of each record that may change what a read returns, directly after the primary has
+// appended it. The callback rule of docs/contributors/architecture.md applies.
+class RecordObserver {
+ public:
+  virtual ~RecordObserver() = default;
+  virtual void handle_record(Lsn lsn, std::string_view record) = 0;
+};
+
 // Holds the state that the parts of one Shard share.
 struct ShardContext {
   struct LatencySample {
@@ -71,6 +79,14 @@ struct ShardContext {
                               const SlotState* slot_state);
   // Appends `record`, whose changes are the last that `database` has applied.
   Lsn append_change(std::string_view record) const;
+  // Appends `prefix` and `record` as one record, and reports the latter to `record_observer`.
+  Lsn append_observed_record(std::string_view record, std::string_view prefix = {}) const {
+    const Lsn lsn = session->append_prefixed(prefix, record);
+    if (record_observer != nullptr) [[unlikely]] {
+      record_observer->handle_record(lsn, record);
+    }
+    return lsn;
+  }
   // Appends the record of `result`, if it has one, and sets the fields of a default `dependency`.
   void log_transaction(const store::TransactionResult& result, Dependency& dependency) {
     dependency.lsn = result.dependency_lsn;
@@ -99,6 +115,7 @@ struct ShardContext {
   std::unique_ptr<store::Database> database = std::make_unique<store::Database>();
   std::unique_ptr<OffloadState> offload;
   store::KeyObserver* key_observer = nullptr;
+  RecordObserver* record_observer = nullptr;
   const std::shared_ptr<CommitTracker> tracker;
 
   Role role = Role::kLoading;

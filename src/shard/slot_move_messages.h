@@ -62,11 +62,12 @@ struct ImportFinishDuringRead {
   ImportFinish finish;
 };
 
-// Replaces both if the source has outcomes, which it can have only from cluster version 4 on.
+// Replaces both from cluster version 4 on.
 struct ImportFinishWithOutcomes {
   ImportFinish finish;
   bool is_during_read = false;
   std::string_view outcomes;  // See OutcomeTable::encode_export().
+  Lsn source_lsn = 0;         // This is committed, and not below the freeze. It becomes a Cause.
 };
 
 enum class ImportOutcome : std::uint8_t {

@@ -1,5 +1,5 @@
 // Describes which slots a shard serves. The state is a metadata entry of the shard's own database,
-// so it is logged, replicated, undone and snapshotted like any key. docs/operators/resharding.md
+// so it is logged, replicated, undone and snapshotted like any key. docs/contributors/slot-moves.md
 // has the protocol.
 #pragma once
 

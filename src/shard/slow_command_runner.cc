@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "store/part_locks.h"
 
 namespace keelkv::shard {
 
@@ -25,6 +26,8 @@ Dependency SlowCommandRunner::start_fork(ReplyGate& gate, const Operation& reque
       key.table < kSlotCount ? transaction.open_without_value(key.name)
                              : transaction.open_token(*request.slot, key.name);
     }
+    for (const store::KeyName& key : keys.locked)
+      store::PartLocks(transaction).wait_for_key(key.locate(), /*is_write=*/true);
     // The fork cannot wait for the clock sample that a short lifetime needs.
     if (!keys.locked.empty() && !transaction.must_wait()) transaction.get_lifetime_start(1);
   };

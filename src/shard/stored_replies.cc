@@ -17,6 +17,7 @@ void StoredReplies::remove_oldest(Stamp end_stamp) {
     const auto header = load_unaligned<ReplyHeader>(bytes_.data() + byte_count);
     if (header.stamp >= end_stamp) break;
     byte_count += sizeof(header) + header.reply_bytes;
+    large_bytes_ -= get_large_reply_bytes(header.reply_bytes);
   }
   bytes_.remove_prefix(byte_count);
   removed_bytes_ += byte_count;

@@ -7,9 +7,15 @@
 #include <vector>
 
 #include "base/fifo_buffer.h"
+#include "base/types.h"
 #include "shard/origin_receipt.h"
+#include "shard/receipt.h"
 
 namespace keelkv::shard {
+
+constexpr std::size_t get_large_reply_bytes(std::size_t reply_bytes) {
+  return reply_bytes > kMaxOrdinaryReplyBytes ? reply_bytes : 0;
+}
 
 // Holds the unacknowledged replies of one origin, in the order of the log. Only a resend searches
 // them, so they have no index until then.
@@ -22,9 +28,12 @@ class StoredReplies {
   };
 
   std::size_t get_size_bytes() const { return bytes_.size(); }
+  // Returns the part of that size which is in replies above kMaxOrdinaryReplyBytes.
+  std::size_t get_large_bytes() const { return large_bytes_; }
 
   void add_reply(const ReplyHeader& header, std::string_view reply) {
     bytes_.get_tail().append(reinterpret_cast<const char*>(&header), sizeof(header)).append(reply);
+    large_bytes_ += get_large_reply_bytes(reply.size());
   }
   // Prefetches what the next add_reply() and remove_oldest() access.
   void prefetch_ends() const;
@@ -48,6 +57,7 @@ class StoredReplies {
 
   FifoBuffer<std::string> bytes_;  // Each reply follows its header.
   std::uint64_t removed_bytes_ = 0;
+  std::size_t large_bytes_ = 0;
   mutable std::optional<std::vector<IndexEntry>> index_;
 };
 

@@ -29,6 +29,7 @@ void Database::detach_listeners() {
 
 void Database::mark_committed(Lsn lsn) {
   UndoLog& undo_log = state_->undo_log;
+  if (state_->recent_changes.is_active()) state_->recent_changes.record_commit(undo_log, lsn);
   while (!undo_log.is_empty() && undo_log.get_oldest().lsn <= lsn) state_->commit_oldest();
   undo_log.compact();
   state_->key_compressor.assist_after_writes();
@@ -37,6 +38,7 @@ void Database::mark_committed(Lsn lsn) {
 void Database::roll_back_to(Lsn lsn) {
   UndoLog& undo_log = state_->undo_log;
   while (!undo_log.is_empty() && undo_log.get_newest().lsn > lsn) state_->undo_newest();
+  state_->recent_changes.reset();
   undo_log.compact();
 }
 
@@ -98,6 +100,7 @@ Status Database::merge_from(Database& other) {
 }
 
 Status Database::finish_loading() {
+  state_->key_locks.load_parts(state_->keyspace);
   for (const auto& [id, dictionary] : std::exchange(state_->loaded_dictionaries_by_id, {})) {
     if (dictionary && !dictionary->is_defined()) {
       return make_error(ErrorCode::kCorruption, "the snapshot lacks dictionary {:016x}", id);
@@ -126,13 +129,17 @@ bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {
 UnixMilliseconds Database::get_expiry_watermark() const { return state_->expiry_watermark; }
 
 void Database::set_served_slots(const SlotSet& slots) {
+  // The keys of a slot can change while another shard has it.
+  if (slots != state_->keyspace.get_served_slots()) state_->recent_changes.reset();
   state_->keyspace.set_served_slots(slots);
   state_->migrating_slots.update(slots);
 }
 
 void Database::set_locked_keys(std::vector<KeyName> keys) {
-  state_->key_locks.assign(std::move(keys));
+  state_->key_locks.set_group_keys(std::move(keys));
 }
+
+KeyLocks& Database::get_key_locks() { return state_->key_locks; }
 
 void Database::set_fork_bytes(std::size_t fork_bytes) { state_->fork_bytes = fork_bytes; }
 
@@ -149,13 +156,14 @@ void Database::resume_merging() { state_->layer_merger.resume(); }
 
 void Database::tick(MonotonicTime now) {
   state_->value_cursors.close_idle_cursors(now);
+  state_->recent_changes.tick();
   resume_merging();
 }
 
 std::size_t Database::get_memory_bytes() const {
   return state_->keyspace.get_memory_bytes() + state_->allocator.get_memory_bytes() +
-         state_->undo_log.get_memory_bytes() + state_->fork_bytes -
-         state_->value_cursors.get_shared_bytes();
+         state_->undo_log.get_memory_bytes() + state_->fork_bytes +
+         state_->key_locks.get_reserved_bytes() - state_->value_cursors.get_shared_bytes();
 }
 
 DatabaseStatistics Database::get_statistics() const {

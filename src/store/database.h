@@ -17,6 +17,7 @@
 namespace keelkv::store {
 
 class KeyCompressor;
+class KeyLocks;
 
 // Receives changes of clients' keys synchronously, so it must not call the Database. Changes are
 // reported before they commit, and also when they are replayed. Undoing a change reports nothing.
@@ -123,6 +124,7 @@ class Database {
 
   // A transaction that observes one of `keys` ends with WaitReason::kLock, and they do not expire.
   void set_locked_keys(std::vector<KeyName> keys);
+  KeyLocks& get_key_locks();
   // Sets the memory of an unfinished background write, which get_memory_bytes() includes.
   void set_fork_bytes(std::size_t fork_bytes);
 

@@ -46,6 +46,7 @@ DetachedTables DatabaseState::detach_tables(TableId first, TableId last) {
   DetachedTables tables = keyspace.detach(first, last);
   for (MutationListener* listener : listeners) listener->before_tables_change(tables);
   allocator.count_tables(tables, 1);
+  if (last >= kMetadataTable) key_locks.load_parts(keyspace);
   load_migrating_slots(list_token_tables(tables));
   return tables;
 }
@@ -54,15 +55,21 @@ void DatabaseState::attach_tables(DetachedTables tables) {
   for (MutationListener* listener : listeners) listener->before_tables_change(tables);
   allocator.count_tables(tables, -1);
   const std::vector<TableId> token_tables = list_token_tables(tables);
+  const bool has_metadata =
+      std::ranges::any_of(tables, [](const auto& table) { return table.first == kMetadataTable; });
   keyspace.attach(std::move(tables));
+  if (has_metadata) key_locks.load_parts(keyspace);
   load_expiry_watermark();
   load_migrating_slots(token_tables);
 }
 
-void DatabaseState::handle_hidden_key_change(const KeyLocation& location, bool exists) {
-  if (location.table == kMetadataTable) return load_expiry_watermark();
+void DatabaseState::handle_hidden_key_change(const KeyLocation& location, const Entry* entry) {
+  if (location.table == kMetadataTable) {
+    return location.name.starts_with(kLockNamePrefix) ? key_locks.update_part(location.name, entry)
+                                                      : load_expiry_watermark();
+  }
   if (location.name != kMigrationEntryName) return;
-  migrating_slots.set_migrating(location.table - kFirstTokenTable, exists);
+  migrating_slots.set_migrating(location.table - kFirstTokenTable, entry != nullptr);
   migrating_slots.update(keyspace.get_served_slots());
 }
 

@@ -16,6 +16,7 @@
 #include "store/layer_merger.h"
 #include "store/migrating_slots.h"
 #include "store/provisional_deadlines.h"
+#include "store/recent_changes.h"
 #include "store/undo_log.h"
 #include "store/value.h"
 #include "store/value_cursors.h"
@@ -64,7 +65,7 @@ struct DatabaseState {
     announce_key_change(location, old_entry);
     keyspace.exchange(location, old_entry, new_entry);
     if (location.table >= kFirstTokenTable) [[unlikely]] {
-      handle_hidden_key_change(location, new_entry != nullptr);
+      handle_hidden_key_change(location, new_entry);
     }
   }
 
@@ -77,12 +78,17 @@ struct DatabaseState {
   Value::Outcome change_value(const KeyLocation& location, Entry& entry, const AnyChange& change,
                               EffectWriter* inverse);
 
+  // Returns whether `table` has the keys or the tokens of a slot that is not served.
+  bool is_foreign(TableId table) const {
+    return table != kMetadataTable && !keyspace.get_served_slots()[table % kSlotCount];
+  }
+
   DetachedTables detach_tables(TableId first, TableId last);
   void attach_tables(DetachedTables tables);
 
   void detach_listeners();
   void load_expiry_watermark();
-  void handle_hidden_key_change(const KeyLocation& location, bool exists);
+  void handle_hidden_key_change(const KeyLocation& location, const Entry* entry);
   void load_migrating_slots(std::span<const TableId> token_tables);
 
   // Completes the compressed lists of a snapshot of version 1, once its dictionaries are defined.
@@ -102,6 +108,7 @@ struct DatabaseState {
   std::vector<MutationListener*> listeners;
   KeyObserver* observer = nullptr;
   KeyLocks key_locks;
+  RecentChanges recent_changes;
   KeyExpander key_expander{*this};
 
   // The views of the current transaction point into these.
@@ -131,6 +138,9 @@ struct DatabaseState {
   // The snapshot that is being loaded has used or defined these.
   std::map<std::uint64_t, DictionaryPointer> loaded_dictionaries_by_id;
   bool has_loaded_version_1_list = false;
+  // See ImportedKeys for these two.
+  bool has_imported_keys = false;
+  UnixMilliseconds earliest_imported_deadline = kNeverMs;
   std::size_t fork_bytes = 0;
   // A Fork deletes expired data only in the keys that it has written. Its effects omit the elements
   // of new values, which it either streams or encodes later.

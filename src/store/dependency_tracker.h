@@ -17,6 +17,9 @@ enum class TransactionMode : std::uint8_t {
   // It is read-only. A deadline that has passed, but is not below the expiry watermark, makes it
   // wait.
   kReplica,
+  // A transaction switches to this from kLatest when it observes a key with a shared lock. Each of
+  // its writes then checks the locks.
+  kGuarded,
 };
 
 // Tracks which versions a Transaction reads, and which uncommitted writes it has observed.

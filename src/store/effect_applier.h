@@ -13,6 +13,10 @@ class EffectApplier {
 
   // Executes effects that another database produced (slot migration), as writes of the transaction.
   Status import_effects(std::string_view effects);
+  // Works like import_effects(), but informs the KeyObserver, and depends on no earlier write.
+  Status apply_prepared_effects(std::string_view effects) {
+    return apply_effects(effects, /*is_snapshot=*/false, nullptr);
+  }
 
   // Begins a transaction whose writes are committed already, and need no effects or undo records.
   void begin_replay();

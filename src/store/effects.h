@@ -157,6 +157,12 @@ class EffectWriter {
     has_key_ = false;
   }
 
+  // The first effect of `effects` must name its key.
+  void append_encoded(std::string_view effects) {
+    buffer_ += effects;
+    has_key_ = false;
+  }
+
   void erase_prefix(std::size_t size) {
     buffer_.erase(0, size);
     has_key_ = false;

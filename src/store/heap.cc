@@ -9,9 +9,12 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <cstring>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/check.h"
@@ -68,7 +71,8 @@ void write_control(const std::string& name, T value) {
 // It is never destroyed, because threads may allocate while the process exits.
 struct Heap {
   // MALLOC_CONF=thp:default leaves the page size of the data to the system too.
-  HugePagePool pages{read_control<const char*>("opt.thp") != std::string_view("default")};
+  const bool should_advise = read_control<const char*>("opt.thp") != std::string_view("default");
+  HugePagePool pages{should_advise};
   extent_hooks_t* default_hooks = read_control<extent_hooks_t*>("arena.0.extent_hooks");
   extent_hooks_t hooks = *default_hooks;
   std::mutex mutex;
@@ -123,8 +127,36 @@ unsigned create_arena(ssize_t decay_ms) {
   return arena;
 }
 
+// Holds the hooks of an arena that never purges `reserved_bytes`, which would split its huge pages.
+struct ReservingHooks : extent_hooks_t {
+  // jemalloc expects zeros in a range whose purge has succeeded, so a partial one counts as failed.
+  static bool purge_unreserved(extent_hooks_t* hooks, void* address, std::size_t size,
+                               std::size_t offset, std::size_t length, unsigned arena) {
+    const auto& self = static_cast<const ReservingHooks&>(*hooks);
+    char* const start = static_cast<char*>(address);
+    const auto purge_range = [&](const char* first, const char* end) {
+      return first < end && self.next_hooks->purge_forced(self.next_hooks, address, size,
+                                                          first - start, end - first, arena);
+    };
+    char* const first = start + offset;
+    char* const end = first + length;
+    char* const reserved_first = self.reserved_bytes.data();
+    char* const reserved_end = reserved_first + self.reserved_bytes.size();
+    if (end <= reserved_first || first >= reserved_end) return purge_range(first, end);
+    purge_range(first, reserved_first);
+    purge_range(reserved_end, end);
+    return true;
+  }
+
+  extent_hooks_t* next_hooks = nullptr;
+  std::span<char> reserved_bytes;
+};
+
 // These are the flags of mallocx() for data, or 0 before the thread's first use.
 constinit thread_local int data_flags = 0;
+
+// Without this, the thread's ordinary arena has the data above kMaxHugePageAllocationBytes.
+constinit thread_local std::optional<unsigned> large_data_arena;
 
 // A thread's ordinary cache would mix data and buffers.
 class DataCache {
@@ -218,7 +250,8 @@ SlabUtilization query_slab(const void* address) {
 
 char* allocate_bytes(std::size_t size) {
   void* bytes = size > kMaxHugePageAllocationBytes
-                    ? mallocx(size, kLargeAllocationFlags)
+                    ? mallocx(size, kLargeAllocationFlags |
+                                        (large_data_arena ? MALLOCX_ARENA(*large_data_arena) : 0))
                     : mallocx(std::max<std::size_t>(size, 1), get_data_flags());
   KEELKV_CHECK(bytes != nullptr, "allocation of {} bytes failed", size);
   return static_cast<char*>(bytes);
@@ -247,6 +280,31 @@ std::jthread start_heap_maintenance() {
     pthread_setname_np(pthread_self(), "prefault");
     get_heap().pages.run_prefaulting(stop_token);
   });
+}
+
+// jemalloc reuses the oldest free range that fits, which is this one in a thread's new arena.
+void reserve_huge_buffer_pages(std::size_t byte_count) {
+  byte_count -= byte_count % HugePagePool::kPageBytes;
+  if (byte_count == 0 || !get_heap().should_advise) return;
+  const auto arena = read_control<unsigned>("thread.arena");
+  const int flags = MALLOCX_ARENA(arena) | MALLOCX_TCACHE_NONE;
+  auto* const bytes =
+      static_cast<char*>(mallocx(byte_count, flags | MALLOCX_ALIGN(HugePagePool::kPageBytes)));
+  KEELKV_CHECK(bytes != nullptr, "allocation of {} bytes failed", byte_count);
+  madvise(bytes, byte_count, MADV_HUGEPAGE);
+  std::memset(bytes, 0, byte_count);
+
+  const std::string name = fmt::format("arena.{}.extent_hooks", arena);
+  const std::scoped_lock lock(get_heap().mutex);  // Threads may share an arena.
+  auto* const next_hooks = read_control<extent_hooks_t*>(name);
+  auto* const hooks = new ReservingHooks{*next_hooks, next_hooks, {bytes, byte_count}};
+  hooks->purge_lazy = nullptr;
+  hooks->purge_forced = ReservingHooks::purge_unreserved;
+  write_control<extent_hooks_t*>(name, hooks);
+  dallocx(bytes, flags);
+  // Large stored values would fill the pages for good.
+  const auto arena_count = read_control<unsigned>("opt.narenas");
+  large_data_arena = (arena + (arena_count / 2)) % arena_count;
 }
 
 HeapUsage measure_heap() {
@@ -291,6 +349,7 @@ void set_immediate_buffer_release(bool is_enabled) {
 
 void release_thread_pages() {
   purge_arena(read_control<unsigned>("thread.arena"));
+  if (large_data_arena) purge_arena(*large_data_arena);
   purge_arena(get_data_cache().get_arena());
 }
 
@@ -349,6 +408,7 @@ std::uint64_t* allocate_cell_array(std::size_t cell_count) {
 }
 void free_cell_array(std::uint64_t* cells) { free_bytes(cells); }
 std::jthread start_heap_maintenance() { return {}; }
+void reserve_huge_buffer_pages(std::size_t /*byte_count*/) {}
 HeapUsage measure_heap() { return {}; }
 void release_free_pages(const std::function<void()>& /*after_range*/) {}
 void release_free_buffer_pages() {}

@@ -53,6 +53,11 @@ void free_cell_array(std::uint64_t* cells);
 // allocator return free buffer pages within a second. The returned thread prefaults huge pages.
 [[nodiscard]] std::jthread start_heap_maintenance();
 
+// Makes `byte_count` bytes of huge pages resident for good, and has the calling thread's ordinary
+// allocations use them first. A busy loop touches more small pages than the TLB maps. Rounds down
+// to whole pages. See journal/huge-pages-for-buffers.md.
+void reserve_huge_buffer_pages(std::size_t byte_count);
+
 // Covers the allocations of up to 14 KiB from this file. All are 0 in a sanitizer build.
 struct HeapUsage {
   std::size_t allocated_bytes = 0;

@@ -52,6 +52,16 @@ void KeyExpirer::extend_deadline(const DeadlineExtension& extension) {
       transaction_.set_field_deadline(key, *extension.field, extension.new_deadline);
     }
   }
+  // A locked key does not expire, and the release of its lock may only then set the deadline.
+  if (transaction_.must_wait()) state_.provisional_deadlines.postpone_extension(extension);
+}
+
+void KeyExpirer::wait_for_final_deadlines(std::string_view name) {
+  const bool lacks_fresh_sample = time_.min_lifetime_ms > 0;
+  if (!transaction_.must_wait() && (lacks_fresh_sample || state_.provisional_deadlines.may_extend(
+                                                              name, time_.clock_offset_ms))) {
+    transaction_.wait_reason_ = WaitReason::kTime;
+  }
 }
 
 // Returns false if the transaction cannot write, or will be undone anyway.
@@ -64,6 +74,12 @@ bool KeyExpirer::prepare_expiry_write() {
 // Handles a key that is opened by name and has a deadline, or a field with one, that is not known
 // to be in the future.
 void KeyExpirer::apply_deadlines(Key& key) {
+  // The owner of an imported key has judged its deadlines, and keeps it until it is unlocked. Only
+  // the request itself can have written an earlier one.
+  if (get_earliest_deadline(*key.entry_) >= state_.earliest_imported_deadline &&
+      state_.is_foreign(key.location_.table)) {
+    return;
+  }
   const UnixMilliseconds final_deadline = get_final_deadline(*key.entry_);
   // The origin of a fork has deleted or hidden what had expired in the shared keys. It cannot do so
   // for a value that the fork has written, and the fork cannot raise the watermark, so it deletes.
@@ -236,6 +252,8 @@ bool KeyExpirer::expire_keys(bool is_log_full) {
   if (passed_before_ms > state_.expiry_watermark && (may_have_backlog || has_deleted))
     set_expiry_watermark(passed_before_ms);
   if (is_log_full) return has_more && has_deleted;
+  // The sweep would circle a locked key whose deadline has passed.
+  has_more &= has_deleted || state_.key_locks.is_empty();
   return has_more || has_skipped_deletion || !unfinished_names.empty() ||
          keyspace.may_have_expired_keys(std::min(state_.awaited_sweep_ms, passed_before_ms));
 }

@@ -31,6 +31,9 @@ class KeyExpirer {
   ProvisionalDeadlines& get_provisional_deadlines();
   // Does nothing if the deadline has changed since, or if its slot is no longer served.
   void extend_deadline(const DeadlineExtension& extension);
+  // Makes the transaction wait unless the deadlines of the client's key `name` can get no
+  // extension. Call this before they pass to a key of another shard.
+  void wait_for_final_deadlines(std::string_view name);
 
  private:
   friend class KeyspaceReader;

@@ -72,6 +72,11 @@ void KeyWriter::replace_entry(Key& key, Entry* new_entry) {
 void KeyWriter::track_deadline(const Key& key, std::optional<std::string_view> field,
                                UnixMilliseconds deadline) {
   if (deadline == kNoDeadline) return;
+  // The owner of an imported key would never learn that this time was too early.
+  if (state_.has_imported_keys && key.location_.table < kSlotCount &&
+      state_.is_foreign(key.location_.table)) {
+    wait_reason_ = WaitReason::kTime;
+  }
   state_.provisional_deadlines.add_deadline(key.location_, field, deadline, time_.clock_offset_ms);
 }
 
@@ -79,6 +84,15 @@ void KeyWriter::track_inherited_deadline(const Key& key) {
   if (is_replaying_ || key.get_deadline() == kNoDeadline) return;
   state_.provisional_deadlines.add_deadline(key.location_, std::nullopt, key.get_deadline(),
                                             ProvisionalDeadlines::kInherited);
+}
+
+// An imported value needs its digest only if it can pass to a key that outlives the transaction.
+void KeyWriter::complete_imported_digest(const KeyLocation& location, const Entry& entry) {
+  if (!state_.has_imported_keys || entry.is_inline() || entry.is_compressed()) return;
+  Value& value = *entry.get_value();
+  const std::uint64_t old_digest = value.get_digest();
+  value.complete_digest();
+  state_.keyspace.update_value_digest(location, entry, old_digest);
 }
 
 bool KeyWriter::delete_key(Key& key) {
@@ -116,6 +130,7 @@ void KeyWriter::set_deadline(Key& key, UnixMilliseconds deadline) {
 void KeyWriter::rename_key(Key& source, Key& destination) {
   prepare_write(source);
   KEELKV_CHECK(source.exists() && source.get_name() != destination.get_name());
+  complete_imported_digest(source.location_, *source.entry_);
   effect::RenameFrom rename{source.get_name()};
   log_effect(destination, rename);
   Entry* entry =
@@ -130,6 +145,7 @@ void KeyWriter::copy_key(const Key& source, Key& destination) {
   prepare_write(destination);
   const Entry* original = state_.keyspace.find(source.location_);
   KEELKV_CHECK(original != nullptr && source.get_name() != destination.get_name());
+  complete_imported_digest(source.location_, *original);
   effect::CopyFrom copy{source.get_name()};
   log_effect(destination, copy);
   replace_entry(destination, state_.allocator.copy_entry(destination.get_name(), *original,
@@ -140,15 +156,34 @@ void KeyWriter::copy_key(const Key& source, Key& destination) {
   track_inherited_deadline(destination);
 }
 
-void KeyWriter::wait_for_locks(std::size_t first_table, std::size_t end_table) {
-  if (state_.key_locks.has_lock_in(first_table, end_table)) wait_reason_ = WaitReason::kLock;
+LockConflict& KeyWriter::prepare_lock_conflict() {
+  LockConflict& conflict = state_.key_locks.get_conflict();
+  if (wait_reason_ != WaitReason::kLock && conflict.oldest_age) conflict = {};
+  return conflict;
+}
+
+void KeyWriter::wait_for_locks(std::size_t first_table, std::size_t end_table, bool is_write) {
+  if (state_.key_locks.is_empty() || is_replaying_) return;
+  prepare_lock_conflict();
+  const Lsn horizon = is_write ? Lsn() : lock_horizon_;
+  if (state_.key_locks.add_table_conflict(first_table, end_table, is_write, horizon))
+    wait_reason_ = WaitReason::kLock;
+}
+
+bool KeyWriter::wait_for_key_lock(const KeyLocation& location, bool is_write) {
+  prepare_lock_conflict();
+  // A replica cannot refuse new locks, which would starve its reads. Those may be stale anyway.
+  const Lsn horizon = is_read_only() ? lock_horizon_ : Lsn();
+  if (!state_.key_locks.add_key_conflict(location, is_write, horizon)) return false;
+  wait_reason_ = WaitReason::kLock;
+  return true;
 }
 
 void KeyWriter::clear_tables(TableId first, TableId last) {
   KEELKV_CHECK(!is_read_only());
   depend_on_all_writes();
   switch_to_latest();
-  wait_for_locks(first, last + 1U);
+  wait_for_locks(first, last + 1U, /*is_write=*/true);
   // Even a deletion that is undone would abort the running snapshot and every WATCH.
   if (must_wait() && !is_replaying_) return;
   DetachedTables tables = state_.detach_tables(first, last);
@@ -173,12 +208,6 @@ void KeyWriter::clear_tables(TableId first, TableId last) {
 void KeyWriter::delete_all_keys() {
   for (const SlotRange& range : make_slot_ranges(state_.keyspace.get_served_slots())) {
     delete_keys(range);
-  }
-}
-
-void KeyWriter::delete_all_tokens() {
-  for (const SlotRange& range : make_slot_ranges(state_.keyspace.get_served_slots())) {
-    delete_tokens(range);
   }
 }
 

@@ -14,6 +14,7 @@
 namespace keelkv::store {
 
 class Value;
+struct LockConflict;
 struct ScoredMember;
 
 // Passes a sequence of members to a SortedSet::Visitor.
@@ -40,7 +41,6 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   void copy_key(const Key& source, Key& destination);
   // Memory is freed in the background.
   void delete_all_keys();
-  void delete_all_tokens();
   void delete_keys(SlotRange slots) { clear_tables(slots.first, slots.last); }
   void delete_tokens(SlotRange slots) {
     clear_tables(kFirstTokenTable + slots.first, kFirstTokenTable + slots.last);
@@ -70,6 +70,12 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   // Call this before the transaction's first write. Otherwise get_size_change() stays zero.
   void measure_size_change() { is_measuring_size_ = true; }
   const SizeChange& get_size_change() const { return size_change_; }
+  // Counts writes that a later transaction will make without a check of its limits.
+  void add_size_change(const SizeChange& change) {
+    size_change_.growth_bytes += change.growth_bytes;
+    size_change_.removed_bytes += change.removed_bytes;
+    size_change_.token_bytes += change.token_bytes;
+  }
   Savepoint get_savepoint() const;
   // The writes since `savepoint` were not asked for, like the deletion of an expired key.
   void mark_incidental(const Savepoint& savepoint);
@@ -95,12 +101,17 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   void replace_entry(Key& key, Entry* new_entry);
   void create_value(Key& key, ValueType type, std::size_t expected_size);
   void clear_tables(TableId first, TableId last);
-  void wait_for_locks(std::size_t first_table, std::size_t end_table);
+  // These two make the transaction wait if a lock excludes the access. The second returns that.
+  void wait_for_locks(std::size_t first_table, std::size_t end_table, bool is_write = false);
+  [[gnu::cold]] bool wait_for_key_lock(const KeyLocation& location, bool is_write);
+  // Returns the conflict of this transaction, which is empty unless it waits for a lock.
+  LockConflict& prepare_lock_conflict();
   void track_deadline(const Key& key, std::optional<std::string_view> field,
                       UnixMilliseconds deadline);
 
   DatabaseState& state_;
   Lsn lsn_ = 0;
+  Lsn lock_horizon_ = 0;                   // See Transaction::set_lock_horizon().
   std::uint64_t first_undo_sequence_ = 0;  // The undo log ended here when the transaction began.
   bool is_replaying_ = false;  // Committed records need neither effects nor undo records.
   bool is_measuring_size_ = false;
@@ -110,6 +121,7 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   [[gnu::cold]] void measure_replacement(TableId table, const Entry* old_entry,
                                          const Entry* new_entry);
   void put_value(Key& key, std::unique_ptr<Value> value, UnixMilliseconds deadline);
+  void complete_imported_digest(const KeyLocation& location, const Entry& entry);
   void track_inherited_deadline(const Key& key);
 };
 

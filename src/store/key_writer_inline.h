@@ -11,6 +11,7 @@ inline void KeyWriter::prepare_write(Key& key) {
   if (mode_ != TransactionMode::kLatest) [[unlikely]] {
     KEELKV_CHECK(!is_read_only(), "write of {:?} on a replica", key.get_name());
     switch_to_latest();
+    if (mode_ == TransactionMode::kGuarded) wait_for_key_lock(key.location_, /*is_write=*/true);
   }
   if (key.version_ != state_.keyspace.get_version()) {
     key.entry_ = state_.keyspace.find(key.location_);
@@ -26,7 +27,8 @@ void KeyWriter::log_effect(const Key& key, AnyEffect& effect) {
 }
 
 inline void KeyWriter::notify_change(const Key& key) const {
-  if (state_.observer != nullptr && key.location_.table < kSlotCount) {
+  // A write that waits is undone, and must not break a watch.
+  if (state_.observer != nullptr && key.location_.table < kSlotCount && !must_wait()) {
     state_.observer->on_key_changed(key.get_name());
   }
 }

@@ -199,8 +199,15 @@ std::uint64_t KeyspaceReader::scan_tokens(Slot slot, std::uint64_t cursor, std::
   transaction_.wait_for_locks(table_id, table_id + 1);
   const Table* table = state_.keyspace.find_table(table_id);
   if (table == nullptr) return 0;
-  return make_cursor(
-      0, scan_table(table->keys, cursor << kUnusedPositionBits, count, tokens).value_or(0));
+  const std::size_t first_index = tokens.size();
+  const auto position = scan_table(table->keys, cursor << kUnusedPositionBits, count, tokens);
+  // The slot's decisions share the table.
+  const auto is_no_token = [](const Entry* entry) {
+    return entry->get_type() != ValueType::kString;
+  };
+  tokens.erase(std::remove_if(tokens.begin() + first_index, tokens.end(), is_no_token),
+               tokens.end());
+  return make_cursor(0, position.value_or(0));
 }
 
 std::optional<std::string_view> KeyspaceReader::find_random_key() {
@@ -248,7 +255,11 @@ void KeyspaceReader::append_live_keys(std::span<Entry* const> entries,
   UnixMilliseconds latest_hidden_deadline = kNoDeadline;
   for (const Entry* entry : entries) {
     const UnixMilliseconds deadline = get_final_deadline(*entry);
-    if (deadline >= time_.passed_before_ms) {
+    if (deadline < time_.future_from_ms &&
+        state_.key_locks.is_locked(locate_key(entry->get_name()))) {
+      // A locked key does not expire.
+      keys.push_back({entry->get_name(), entry->get_type()});
+    } else if (deadline >= time_.passed_before_ms) {
       keys.push_back({entry->get_name(), entry->get_type()});
       if (deadline < time_.future_from_ms) transaction_.wait_reason_ = WaitReason::kTime;
     } else if (KeyExpirer(transaction_).try_reserve_inline_deletions(1, entry->get_name().size())) {

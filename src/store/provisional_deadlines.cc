@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/injection.h"
@@ -40,14 +41,25 @@ void ProvisionalDeadlines::add_deadline(const KeyLocation& location,
       std::min(current_batch_.min_clock_offset_ms, clock_offset_ms);
 }
 
+bool ProvisionalDeadlines::has_missed_time(std::int64_t clock_offset_ms) const {
+  return clock_offset_ms - kToleranceMs >
+         std::min(previous_batch_.min_clock_offset_ms, current_batch_.min_clock_offset_ms);
+}
+
+bool ProvisionalDeadlines::may_extend(std::string_view name, std::int64_t clock_offset_ms) const {
+  return has_missed_time(clock_offset_ms) ||
+         std::ranges::count(postponed_extensions_, name, &DeadlineExtension::name) > 0;
+}
+
 std::vector<DeadlineExtension> ProvisionalDeadlines::take_extensions(const ClockCheck& check) {
   std::vector<DeadlineExtension> extensions;
-  if (check.clock_offset_ms - kToleranceMs >
-          std::min(previous_batch_.min_clock_offset_ms, current_batch_.min_clock_offset_ms) &&
+  if (has_missed_time(check.clock_offset_ms) &&
       !reach_injection_point("bug_keep_short_deadlines")) {
     extensions = list_extensions(check);
   }
   if (check.sampled_until >= current_batch_start_) start_batch(check.now);
+  // A batch can be listed twice, and an extension does nothing the second time.
+  std::ranges::move(std::exchange(postponed_extensions_, {}), std::back_inserter(extensions));
   return extensions;
 }
 

@@ -41,6 +41,14 @@ class ProvisionalDeadlines {
   void add_deadline(const KeyLocation& location, std::optional<std::string_view> field,
                     UnixMilliseconds deadline, std::int64_t clock_offset_ms);
 
+  // The next take_extensions() returns `extension` again.
+  void postpone_extension(DeadlineExtension extension) {
+    postponed_extensions_.push_back(std::move(extension));
+  }
+
+  // Returns whether take_extensions() may return one for the client's key `name`.
+  bool may_extend(std::string_view name, std::int64_t clock_offset_ms) const;
+
   // Call this periodically on a primary. It also forgets the deadlines that were confirmed.
   std::vector<DeadlineExtension> take_extensions(const ClockCheck& check);
 
@@ -51,8 +59,10 @@ class ProvisionalDeadlines {
   };
 
   std::vector<DeadlineExtension> list_extensions(const ClockCheck& check) const;
+  bool has_missed_time(std::int64_t clock_offset_ms) const;
   void start_batch(MonotonicTime now);
 
+  std::vector<DeadlineExtension> postponed_extensions_;
   Batch previous_batch_;
   Batch current_batch_;
   MonotonicTime current_batch_start_;

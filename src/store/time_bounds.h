@@ -32,7 +32,7 @@ enum class WaitReason : std::uint8_t {
   kNone,
   kTime,      // It needs tighter TimeBounds or, on a replica, a later expiry watermark.
   kDeletion,  // It needs the background deletion of expired keys to advance.
-  kLock,      // It has observed a key that a background write has locked.
+  kLock,      // It has observed a key that a background write or a prepared part has locked.
 };
 
 }  // namespace keelkv::store

@@ -15,7 +15,7 @@ constexpr Threshold kMaxExpandedKeyCount{"expanded_keys", 64, 0, 2};
 
 void Transaction::reset_progress() {
   const UndoLog& undo_log = state_.undo_log;
-  dependency_lsn_ = 0;
+  dependency_lsn_ = lock_horizon_ = 0;
   previous_lsn_ = undo_log.is_empty() ? Lsn() : undo_log.get_newest().lsn;
   first_undo_sequence_ = undo_log.get_end_sequence();
   state_.record_digest_before_transaction();
@@ -93,10 +93,22 @@ Key Transaction::open(const KeyLocation& location) {
   return key;
 }
 
+bool Transaction::observe_locks(const Key& key) {
+  if (!state_.key_locks.is_locked(key.location_)) return false;
+  if (mode_ != TransactionMode::kLatest && reach_injection_point("bug_read_locked_key"))
+    return false;
+  // Expiry is a write, and a replica must not hide a key that its release may still extend.
+  const bool may_expire = key.exists() && get_earliest_deadline(*key.entry_) < time_.future_from_ms;
+  if (wait_for_key_lock(key.location_, /*is_write=*/may_expire)) return true;
+  switch_to_latest();
+  if (!is_read_only() && !reach_injection_point("bug_write_key_with_shared_lock"))
+    mode_ = TransactionMode::kGuarded;
+  return false;
+}
+
 void Transaction::observe_key(Key& key) {
   const KeyLocation& location = key.location_;
-  if (state_.key_locks.is_locked(location)) [[unlikely]] {
-    wait_reason_ = WaitReason::kLock;
+  if (!state_.key_locks.is_empty() && observe_locks(key)) [[unlikely]] {
     return;
   }
   if (previous_lsn_ != 0) {
@@ -124,10 +136,35 @@ Key Transaction::open_without_value(std::string_view name) {
   return key;
 }
 
+Lsn Transaction::record_optimistic_read() {
+  const Lsn lsn = get_effects_bytes() > 0 ? lsn_ : Lsn(lsn_ - 1);
+  state_.recent_changes.record_read(lsn);
+  return lsn;
+}
+
+bool Transaction::may_have_changed(std::span<const KeyLocation> keys, Lsn lsn) {
+  bool has_hidden_data = false;
+  for (const KeyLocation& location : keys) {
+    Key key = find_without_value(location);
+    observe_key(key);
+    has_hidden_data |= key.has_hidden_data();
+  }
+  return has_hidden_data || state_.recent_changes.may_have_changed(state_.undo_log, keys, lsn);
+}
+
 bool Transaction::is_fork() const { return state_.is_fork; }
 
 Key Transaction::open_token(Slot slot, std::string_view name) {
   return open(locate_key(kFirstTokenTable + slot, name));
+}
+
+void Transaction::write_token(Slot slot, std::string_view name, std::string_view bytes,
+                              UnixMilliseconds deadline) {
+  const TableId table = kFirstTokenTable + slot;
+  if (state_.has_imported_keys && state_.is_foreign(table))
+    return state_.effects.write(table, name, effect::SetString{bytes, deadline});
+  Key key = open_token(slot, name);
+  set_string(key, bytes, deadline);
 }
 
 Key Transaction::open_metadata(std::string_view name) {

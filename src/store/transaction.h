@@ -63,6 +63,10 @@ class Transaction : public ElementWriter {
   // neither.
   Key open_token(Slot slot, std::string_view name);
   Key open_metadata(std::string_view name);
+  // Sets a token that this transaction does not read. For a foreign slot of ImportedKeys, this only
+  // logs the effect.
+  void write_token(Slot slot, std::string_view name, std::string_view bytes,
+                   UnixMilliseconds deadline);
 
   // Returns the previous meter. Either may be null.
   ExpansionMeter* exchange_expansion_meter(ExpansionMeter* meter) {
@@ -95,15 +99,29 @@ class Transaction : public ElementWriter {
   void mark_refused_write() { has_refused_write_ = true; }
   bool has_refused_write() const { return has_refused_write_; }
 
+  // Returns the LSN that the record will have if the transaction writes.
+  Lsn get_lsn() const { return lsn_; }
+  // Counts and scans then ignore the locks of parts that were prepared after `lsn`.
+  void set_lock_horizon(Lsn lsn) { lock_horizon_ = lsn; }
+
+  // Returns the LSN of the state that the transaction has seen and written. For some time, a later
+  // transaction of the same primary can pass it to may_have_changed().
+  Lsn record_optimistic_read();
+  // Opens `keys`, and returns false only if they are as they were at `lsn`.
+  bool may_have_changed(std::span<const KeyLocation> keys, Lsn lsn);
+
   // Ends the transaction.
   [[nodiscard]] TransactionResult finish();
 
  private:
   friend class Database;
+  friend class DryRun;
   friend class EffectApplier;
   friend class Fork;
+  friend class ImportedKeys;
   friend class KeyExpirer;
   friend class KeyspaceReader;
+  friend class PartLocks;
   friend class StagedChanges;
 
   // This is inline and assigns by field, because a copy of the whole would stall on the caller's
@@ -132,6 +150,8 @@ class Transaction : public ElementWriter {
   void mark_used_without_value(const Key& key) const;
   // Applies the locks, the uncommitted writes and the deadlines of a key that was just found.
   void observe_key(Key& key);
+  // Returns whether the transaction must wait.
+  bool observe_locks(const Key& key);
   void count_lookup(bool is_hit) {
     ++lookup_count_;
     if (!is_hit) ++miss_count_;

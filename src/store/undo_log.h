@@ -35,8 +35,8 @@ struct alignas(kCacheLineBytes) UndoRecord {
   std::uint64_t next_in_bucket = 0;
   TableId table = 0;
   Kind kind = Kind::kReplaceEntry;
-  // The result of a fork is ordered before records that may have committed already, so the version
-  // that it replaces is not a part of the committed state.
+  // The result of a fork or of a prepared part is ordered before records that may have committed
+  // already, so the version that it replaces is not a part of the committed state.
   bool is_old_version_stale = false;
   // It is nonzero if `old_entry` is to be recycled, which then need not be read again.
   std::uint16_t recycled_size = 0;

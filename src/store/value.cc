@@ -70,6 +70,18 @@ Value::Value(std::string_view bytes)
       digest_(compute_string_digest(bytes)),
       type_(ValueType::kString) {}
 
+std::unique_ptr<Value> Value::create_without_digest(Hash hash) {
+  auto value = std::make_unique<Value>(ValueType::kHash, std::size_t{0});
+  value->container_ = std::move(hash);
+  value->has_incomplete_digest_ = true;
+  return value;
+}
+
+void Value::complete_digest() {
+  if (has_incomplete_digest_) digest_ = compute_digest();
+  has_incomplete_digest_ = false;
+}
+
 std::size_t Value::get_size() const {
   return std::visit(Overloaded{[](const BufferPointer& buffer) { return buffer->size(); },
                                [](const auto& container) { return container.size(); }},

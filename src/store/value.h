@@ -59,6 +59,10 @@ class Value : public DataAllocated {
       order_digest_ = list->compute_hash(0, list->size()).value;
   }
 
+  // The digest of the result counts only later changes, until complete_digest().
+  static std::unique_ptr<Value> create_without_digest(Hash hash);
+  void complete_digest();
+
   ValueType get_type() const { return type_; }
   std::uint64_t get_digest() const { return digest_; }
   // Returns 0 unless the value is a list.
@@ -179,6 +183,7 @@ class Value : public DataAllocated {
   ValueType type_;
   bool is_layered_ : 1 = false;
   bool is_queued_for_merge_ : 1 = false;
+  bool has_incomplete_digest_ : 1 = false;
 };
 
 std::uint64_t compute_compressed_digest(const Entry& entry);

@@ -136,8 +136,8 @@ std::optional<const Entry*> find_committed(DatabaseState& state, const TimeBound
     const bool is_same_key =
         record->entry == entry && (entry != nullptr || record->get_name() == name);
     if (!is_same_key || ++record_count > kMaxUndoRecordCount.get()) return std::nullopt;
+    if (record->is_old_version_stale) return std::nullopt;
     if (record->kind == UndoRecord::Kind::kReplaceEntry) {
-      if (record->is_old_version_stale) return std::nullopt;
       entry = record->old_entry;
       deadline.reset();
       state.value_changes.clear();

@@ -10,6 +10,7 @@ import {setTimeout as sleep} from 'node:timers/promises';
 import {createCluster} from 'redis';
 
 const PUBLISH_INTERVAL_MS = 5;
+const LONG_TIMEOUT_MS = 120000;
 
 // A message is lost while a subscription is renewed, so each is repeated until it arrives.
 function makeMessageWorkload(subscribe, publish, increment) {
@@ -35,12 +36,13 @@ export async function connectMixedClients(nodes) {
           .on('error', () => {})
           .connect();
   const ioredis = connectIoredis();
+  const connectGlide = (options) => GlideClusterClient.createClient(
+      {addresses: nodes, advancedConfiguration: {connectionTimeout: 60000}, ...options});
   const [nodeRedis, publisher, shardSubscriber, unnamedNodeRedis, glide] = await Promise.all([
     connectNodeRedis(), connectNodeRedis(), connectNodeRedis(),
-    connectNodeRedis({disableClientInfo: true}),
-    GlideClusterClient.createClient(
-        {addresses: nodes, advancedConfiguration: {connectionTimeout: 60000}})
+    connectNodeRedis({disableClientInfo: true}), connectGlide()
   ]);
+  let longTimeoutGlide;
   const makeIoredisSubscriber = (options) => makeMessageWorkload(
       (channel, handle) =>
           connectIoredis(options).on('message', (_, message) => handle(message)).subscribe(channel),
@@ -61,6 +63,10 @@ export async function connectMixedClients(nodes) {
       return value;
     },
     'glide': (key) => glide.incr(key),
+    async 'long-timeout-glide'(key) {
+      longTimeoutGlide ??= connectGlide({requestTimeout: LONG_TIMEOUT_MS});
+      return (await longTimeoutGlide).incr(key);
+    },
     async 'glide-batch'(key) {
       const batch = new ClusterBatch(false);
       for (const value of '1234') batch.set(`{${key}}:order`, value);

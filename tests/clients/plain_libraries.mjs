@@ -2,14 +2,19 @@
 // Uses a library with non-cluster clients of two addresses, and prints its results as JSON. CLIENT
 // is ioredis or node-redis.
 
+import {matchMaker, Room} from '@colyseus/core';
+import {RedisDriver} from '@colyseus/redis-driver';
+import {RedisPresence} from '@colyseus/redis-presence';
 import {createAdapter} from '@socket.io/redis-adapter';
 import {FlowProducer, Queue, QueueEvents, Worker} from 'bullmq';
+import {RedisStore} from 'connect-redis';
 import {Redis} from 'ioredis';
 import {once} from 'node:events';
 import {createServer} from 'node:http';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {RateLimiterRedis} from 'rate-limiter-flexible';
 import {createClient} from 'redis';
+import Redlock from 'redlock';
 import {Server} from 'socket.io';
 import {io} from 'socket.io-client';
 
@@ -103,7 +108,58 @@ async function runBullMq() {
   return {results: await Promise.all(['a', 'b', 'c'].map(runQueue)), errors};
 }
 
+async function runSessionStore() {
+  const [writer, reader] = await Promise.all(addresses.map(
+      async (address) => new RedisStore({client: await connect(address), prefix: `s${runId}:`})));
+  await Promise.all(
+      Array.from({length: 100}, (_, gold) => writer.set(`player${gold}`, {cookie: {}, gold})));
+  const gold = (await reader.all()).reduce((sum, session) => sum + session.gold, 0);
+  await reader.clear();
+  return {gold, remainingCount: await writer.length()};
+}
+
+// Each trade locks two players, and then reads and writes their gold with separate requests.
+async function runRedlock() {
+  const getKey = (index) => `gold${runId}:${index % 3}`;
+  const runTrades = async (address, offset) => {
+    const client = await connect(address);
+    const redlock = new Redlock([client], {retryCount: -1, retryDelay: 20, retryJitter: 20});
+    for (let index = offset; index < offset + 9; ++index) {
+      const keys = [getKey(index), getKey(index + 1)];
+      const lock = await redlock.lock(keys.map((key) => `lock:${key}`), 600_000);
+      for (const key of keys) await client.set(key, Number(await client.get(key)) + 1);
+      await lock.unlock();
+    }
+    return client;
+  };
+  const [client] = await Promise.all(addresses.map(runTrades));
+  return {gold: await client.mget([0, 1, 2].map(getKey))};
+}
+
+async function runColyseus() {
+  // It logs its health check of an earlier run's process, and stdout must have only the result.
+  console.debug = console.info = console.error;
+  const [presence, otherPresence] =
+      addresses.map((address) => new RedisPresence(`redis://${address}`));
+  await matchMaker.setup(presence, new RedisDriver(`redis://${addresses[0]}`));
+  const roomName = `arena${runId}`;
+  matchMaker.defineRoomType(roomName, class extends Room {
+    maxClients = 2;
+    seatReservationTime = 600;
+  });
+  await matchMaker.accept();
+  const roomIds = new Set();
+  for (let index = 0; index < 6; ++index)
+    roomIds.add((await matchMaker.joinOrCreate(roomName)).room.roomId);
+  const sets = ['friends', 'online', 'ranked'].map((name) => `${name}${runId}`);
+  for (const set of sets) await Promise.all([set, 'ann'].map((name) => presence.sadd(set, name)));
+  return {roomCount: roomIds.size, common: await otherPresence.sinter(...sets)};
+}
+
 const scenarios = {
+  'connect-redis': runSessionStore,
+  'redlock': runRedlock,
+  'colyseus': runColyseus,
   'socket.io': runSocketIo,
   'rate-limiter': runRateLimiter,
   'bullmq': runBullMq

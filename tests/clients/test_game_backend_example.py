@@ -1,14 +1,13 @@
 """The example runs, and its recipes hold when the backend crashes at any step."""
 
-import itertools
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 
 from harness import REPOSITORY_ROOT
-from harness.client_sites import get_site_addresses
 
 EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "examples" / "game_backend"
 EXPECTED_OUTPUT = """\
@@ -49,42 +48,71 @@ def example(monkeypatch):
     return __import__("backend")
 
 
-@pytest.mark.parametrize("uses_site_address", [False, True])
-def test_demo_is_idempotent(start_cluster, uses_site_address):
-    cluster = start_cluster(shard_count=3)
-    address = get_site_addresses(cluster, "a")[0] if uses_site_address else cluster.address
+def connect_client(cluster):
+    address = cluster.get_endpoints("standalone", "a")[0]
+    return redis.Redis.from_url(f"redis://{address}", decode_responses=True)
+
+
+@pytest.fixture
+def backend(shared_cluster, example):
+    return example.GameBackend(connect_client(shared_cluster))
+
+
+def test_demo_is_idempotent(start_cluster):
+    address = start_cluster(shard_count=3).get_endpoints("standalone", "a")[0]
     command = [sys.executable, EXAMPLE_DIRECTORY / "demo.py", address]
     for _ in range(2):
         assert subprocess.check_output(command, text=True, timeout=60) == EXPECTED_OUTPUT
 
 
-def test_work_completes_once_after_crash_at_each_step(shared_cluster, example):
-    cluster = redis.RedisCluster("127.0.0.1", shared_cluster.base_port, decode_responses=True)
-    backend = example.GameBackend(cluster)
-    for step in itertools.count(1):
-        seller, buyer = f"seller{step}", f"buyer{step}"
-        match = example.Match(0, {seller: {"sword": 1}, buyer: {"gold": 100, "rating": 5}})
-        trade = example.Trade(seller, buyer, "sword", 60)
-        crash_count = 0
-        for method_name, work in [("settle_match", match), ("execute_trade", trade)]:
-            crashing_backend = example.GameBackend(CrashingCluster(cluster, step))
-            try:
-                getattr(crashing_backend, method_name)(str(step), work)
-            except BackendCrash:
-                crash_count += 1
-            backend.resume_pending_work()
-        assert backend.get_inventory(seller) == {"sword": 0, "gold": 60}
-        assert backend.get_inventory(buyer) == {"sword": 1, "gold": 40, "rating": 5}
-        assert cluster.zscore(example.LEADERBOARD_KEY, buyer) // example.TIME_RANGE == 5
-        if crash_count == 0:
-            break
+def test_work_is_complete_after_one_request_and_applies_once(shared_cluster, backend, example):
+    client = connect_client(shared_cluster)
+    match = example.Match(0, {"seller": {"sword": 1}, "buyer": {"gold": 100, "rating": 5}})
+    trade = example.Trade("seller", "buyer", "sword", 60)
+
+    def check_state():
+        assert backend.get_inventory("seller") == {"sword": 0, "gold": 60}
+        assert backend.get_inventory("buyer") == {"sword": 1, "gold": 40, "rating": 5}
+        assert client.zscore(example.LEADERBOARD_KEY, "buyer") // example.TIME_RANGE == 5
+
+    for method_name, work in [("settle_match", match), ("execute_trade", trade)]:
+        with pytest.raises(BackendCrash):
+            getattr(example.GameBackend(CrashingCluster(client, 1)), method_name)("once", work)
+    check_state()
+    backend.settle_match("once", match)
+    assert backend.execute_trade("once", trade)
+    check_state()
 
 
-@pytest.fixture
-def backend(shared_cluster, example):
-    return example.GameBackend(
-        redis.RedisCluster("127.0.0.1", shared_cluster.base_port, decode_responses=True)
-    )
+def test_reader_finds_a_traded_item_in_exactly_one_inventory(shared_cluster, backend, example):
+    players = [f"trader{index}" for index in range(4)]
+    keys = [example.get_player_key("inventory", player) for player in players]
+    backend.settle_match("traders", example.Match(0, {name: {"gold": 1000} for name in players}))
+    backend.change_inventory(players[0], "start", {"ring": 1})
+
+    def run_trades():
+        for index in range(100):
+            trade = example.Trade(players[index % 4], players[(index + 1) % 4], "ring", index % 7)
+            assert backend.execute_trade(f"ring{index}", trade)
+
+    client = connect_client(shared_cluster)
+    with ThreadPoolExecutor() as executor:
+        trades = executor.submit(run_trades)
+        while not trades.done():
+            transaction = client.pipeline()
+            for key in keys:
+                transaction.hmget(key, "ring", "gold")
+            columns = zip(*transaction.execute())
+            assert [sum(int(value or 0) for value in column) for column in columns] == [1, 4000]
+        trades.result()
+
+
+@pytest.mark.parametrize("price, is_applied", [(10, True), (11, False)])
+def test_trade_with_oneself_creates_nothing(backend, example, price, is_applied):
+    name = f"solo{price}"
+    backend.change_inventory(name, "start", {"sword": 1, "gold": 10})
+    assert backend.execute_trade(name, example.Trade(name, name, "sword", price)) == is_applied
+    assert backend.get_inventory(name) == {"sword": 1, "gold": 10}
 
 
 @pytest.mark.parametrize("rating", [12.5, "12", True, 2**63])
@@ -93,7 +121,6 @@ def test_invalid_reward_changes_nothing(backend, example, rating):
     match = example.Match(0, {first: {"gold": 1}, second: {"gold": 50, "rating": rating}})
     with pytest.raises(ValueError, match="rating"):
         backend.settle_match(f"invalid{rating}", match)
-    backend.resume_pending_work()
     assert backend.get_inventory(first) == backend.get_inventory(second) == {}
 
 
@@ -125,27 +152,21 @@ def test_name_without_a_hash_tag_changes_nothing(backend, example, name):
         backend.execute_trade(seller, example.Trade(seller, name, "sword", 10))
     with pytest.raises(ValueError, match="player"):
         backend.settle_match(seller, example.Match(0, {seller: {"gold": 1}, name: {"gold": 1}}))
-    backend.resume_pending_work()
     assert backend.get_inventory(seller) == {"sword": 1}
 
 
 @pytest.fixture
-def client(cluster):
+def client(start_cluster):
     """Returns a client of a new cluster."""
-    return redis.RedisCluster("127.0.0.1", cluster.base_port, decode_responses=True)
+    return connect_client(start_cluster(shard_count=3))
 
 
-def test_work_that_fails_does_not_stop_other_work(client, example):
-    client.hset("inventory:{malformed}", "gold", "much")
-    for index in range(20):
-        match = example.Match(0, {"bob" if index % 2 else "malformed": {"gold": 1}})
-        with pytest.raises(BackendCrash):
-            example.GameBackend(CrashingCluster(client, 1)).settle_match(str(index), match)
-    backend = example.GameBackend(client)
-    with pytest.raises(ExceptionGroup) as failure:  # noqa: F821
-        backend.resume_pending_work()
-    assert len(failure.value.exceptions) == 10
-    assert backend.get_inventory("bob") == {"gold": 10}
+def test_match_that_fails_pays_nobody(backend, shared_cluster, example):
+    connect_client(shared_cluster).hset("inventory:{broken}", "gold", "much")
+    match = example.Match(0, {name: {"gold": 1} for name in ("before", "broken", "after")})
+    with pytest.raises(redis.ResponseError):
+        backend.settle_match("broken", match)
+    assert backend.get_inventory("before") == backend.get_inventory("after") == {}
 
 
 def test_season_ends_once_after_crash_at_each_step(client, example):
@@ -199,33 +220,8 @@ def test_repeated_old_match_publishes_the_time_of_the_current_rating(client, exa
     old_match = example.Match(10, {"ada": {"rating": 100}})
     backend.settle_match("old", old_match)
     backend.settle_match("earlier", example.Match(20, {"bob": {"rating": 200}}))
-    for step in itertools.count(1):
-        with pytest.raises(BackendCrash):
-            example.GameBackend(CrashingCluster(client, step)).settle_match(
-                "later", example.Match(30, {"ada": {"rating": 100}})
-            )
-        if backend.get_inventory("ada")["rating"] == 200:
-            break
+    backend.settle_match("later", example.Match(30, {"ada": {"rating": 100}}))
     backend.settle_match("old", old_match)
-    backend.resume_pending_work()
     assert backend.get_standings(0, 2) == [
         example.Standing(name, 200, 1) for name in ("bob", "ada")
     ]
-
-
-def test_delayed_backend_that_crashes_leaves_no_outdated_rating(client, example):
-    backend = example.GameBackend(client)
-
-    class DelayedCluster(CrashingCluster):
-        def eval(self, script, *arguments):
-            if script != example.PUBLISH_RATING_SCRIPT:
-                return client.eval(script, *arguments)
-            backend.resume_pending_work()
-            backend.settle_match("later", example.Match(2, {"ada": {"rating": 900}}))
-            client.eval(script, *arguments)
-            raise BackendCrash
-
-    with pytest.raises(BackendCrash):
-        delayed_backend = example.GameBackend(DelayedCluster(client, command_count=0))
-        delayed_backend.settle_match("first", example.Match(1, {"ada": {"rating": 100}}))
-    assert backend.get_standings(0, 1) == [example.Standing("ada", 1000, 1)]

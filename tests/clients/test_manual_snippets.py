@@ -29,10 +29,10 @@ def test_snippets_have_their_documented_results(cluster, uses_site_address):
     if uses_site_address:
         address = get_site_addresses(cluster, "b")[0]
     with Connection(address) as connection:
-        python_snippet = read_snippet("developers/clients.md", "cluster.execute_command")
+        python_snippet = read_snippet("developers/tokens.md", "cluster.execute_command")
         for token_reply, script_reply in [("OK", 50), ("DUPLICATE", 0)]:
             assert eval(python_snippet, {"cluster": RedisCluster(*split_address(address))}) == 50
-            replies = execute_snippet(connection, "developers/clients.md", "MULTI")
+            replies = execute_snippet(connection, "developers/tokens.md", "MULTI")
             assert replies == [token_reply, 100, 1]
             assert execute_snippet(connection, "developers/scripting.md", "EVAL") == script_reply
 

@@ -20,7 +20,7 @@ WORKLOADS = {
     "mixed-node": [
         *("ioredis", "node-redis", "glide", "glide-batch", "ioredis-subscriber"),
         *("ioredis-refreshing-subscriber", "node-redis-shard-subscriber"),
-        *("unnamed-node-redis", "glide-scan"),
+        *("unnamed-node-redis", "glide-scan", "long-timeout-glide"),
     ],
 }
 
@@ -35,7 +35,9 @@ def make_keys(client_name, group):
 
 
 def count_timeouts(counter):
-    """GLIDE gives up after 250 ms, which a busy machine exceeds. It never resends."""
+    """GLIDE gives up after 250 ms, which a busy machine exceeds, so bench/router_faults.py counts
+    those timeouts. It never resends. The workload "long-timeout-glide" may get no error at all.
+    """
     errors = counter["error_counts"] if counter["key"].startswith("glide") else {}
     return sum(count for error, count in errors.items() if "timed out" in error)
 

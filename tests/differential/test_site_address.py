@@ -1,4 +1,4 @@
-"""Random commands get Valkey's replies through a gateway or an endpoint."""
+"""Random commands get Valkey's replies through a gateway, an endpoint or a router."""
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -56,3 +56,23 @@ def test_endpoint_of_a_node_without_the_shard_agrees(
         connect_to_server(valkey.address, protocol) as reference,
     ):
         Comparison(endpoint, reference).run_commands(CommandGenerator(seed=50 + seed), 1000)
+
+
+@pytest.mark.parametrize(("kind", "protocol"), [("cluster", 3), ("standalone", 2)])
+def test_router_agrees(
+    start_cluster: Callable[..., LocalCluster], valkey: ValkeyCluster, kind: str, protocol: int
+) -> None:
+    """Each site has three data nodes. The timeouts outlast the stalls of a busy machine."""
+    cluster = start_cluster(
+        shard_count=3,
+        worker_count=1,
+        site_delay_ms=0,
+        settings={"server.write_timeout": "20s"},
+        up_arguments=["--data-nodes", 3, "--routers", kind],
+        environment={"KEELKV_ROUTER_SILENCE_TIMEOUT": "1h"},
+    )
+    with (
+        connect_to_server(cluster.get_router("b")["address"], protocol) as router,
+        connect_to_server(valkey.address, protocol) as reference,
+    ):
+        Comparison(router, reference).run_commands(CommandGenerator(seed=60 + protocol), 1000)

@@ -11,7 +11,7 @@ from harness.resp import is_listening
 
 pytestmark = pytest.mark.prefers_memory
 
-# The bound that docs/operators/security.md states.
+# The bound that docs/operators/credentials.md states.
 USER_LEASE_S = 10
 ROUND_COUNT = 30
 ALL_PERMISSIONS = ("allkeys", "allchannels", "+@all")

@@ -1,5 +1,7 @@
 """An endpoint hides the failure of every other process, and each move of a slot."""
 
+import os
+import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -72,6 +74,22 @@ def increment_behind_watch(address, name, stop_event):
             assert connection.execute_pipeline(block)[-1] in (None, ["OK", value + 1])
 
 
+def increment_across_shards(address, name, stop_event):
+    """Checks every reply of pipelined transactions without tokens, of each kind."""
+    keys = [f"{tag}{name}spread" for tag in TAGS]
+    script = "for _, key in ipairs({}) do redis.call('INCR', key) end return 1"
+    commands = [("MULTI",), *(("INCR", key) for key in keys), ("EXEC",), ("GET", keys[3])]
+    commands += [("EVAL", script.format("KEYS"), len(keys), *keys), ("MGET", *keys)]
+    commands += [("RENAME", keys[1], keys[4] + "moved"), ("RENAME", keys[4] + "moved", keys[1])]
+    commands += [("EVAL", script.format("ARGV"), 1, keys[1], *keys), ("GET", keys[1])]
+    with Connection(address) as connection:
+        value = 0
+        while not stop_event.is_set():
+            expected = [[value + 1] * 6, str(value + 1), 1, [str(value + 2)] * 6, "OK", "OK"]
+            assert connection.execute_pipeline(commands)[7:] == [*expected, 1, str(value + 3)]
+            value += 3
+
+
 def pass_elements(address, name, stop_event):
     """A blocked consumer must get each element once."""
     with Connection(address) as producer, Connection(address) as consumer:
@@ -92,6 +110,7 @@ def run_checked_clients(cluster):
     for kind, address in addresses.items():
         clients += [(increment_counters, address, kind), (pass_elements, address, kind + "queue")]
         clients += [(increment_behind_watch, address, "watched")]
+        clients += [(increment_across_shards, address, kind)]
     stop_event = Event()
     with ThreadPoolExecutor(len(clients)) as pool, Connection(addresses["cluster"]) as observer:
         futures = [pool.submit(*client, stop_event) for client in clients]
@@ -158,12 +177,53 @@ def test_clients_get_no_error_while_a_node_fails(wide_cluster, role):
         wait_for_progress()
 
 
+def test_large_pops_keep_their_elements_when_the_primary_crashes(start_cluster):
+    cluster = start_cluster(settings=LONG_TIMEOUT)
+    cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
+    primary_pid = cluster.get_node("data-b1")["pid"]
+    # All of them together are within a shard's limit for large replies.
+    elements = [f"{index:02}".ljust(1_200_000, "x") for index in range(24)]
+
+    def pop_elements():
+        prefixes = []
+        with cluster.connect_to_endpoint() as connection:
+            while element := connection.execute("LPOP", "queue"):
+                prefixes.append(element[:2])
+                if element == elements[8]:
+                    os.kill(primary_pid, signal.SIGKILL)
+        return prefixes
+
+    with cluster.connect_to_endpoint() as connection:
+        connection.execute_pipeline([("RPUSH", "queue", element) for element in elements])
+    with ThreadPoolExecutor(4) as pool:
+        futures = [pool.submit(pop_elements) for _ in range(4)]
+    popped_prefixes = sorted(prefix for future in futures for prefix in future.result())
+    assert popped_prefixes == [element[:2] for element in elements]
+
+
 def test_clients_get_no_error_while_slots_move(start_cluster):
     cluster = start_cluster(settings=LONG_TIMEOUT)
     with run_checked_clients(cluster) as wait_for_progress:
         for shard_count in (3, 2, 1):
             cluster.run_cluster("reshard", "--shards", shard_count)
             wait_for_progress()
+
+
+def test_pop_that_blocks_on_one_shard_continues_on_several(start_cluster):
+    cluster = start_cluster(settings=LONG_TIMEOUT)
+    queues = [tag + "queue" for tag in TAGS]
+    with ExitStack() as cleanup:
+        producer, *consumers = [
+            cleanup.enter_context(cluster.connect_to_endpoint("standalone")) for _ in range(7)
+        ]
+        for consumer in consumers:
+            consumer.send_command("BLPOP", *queues, 0)
+        wait_until_blocked(cluster, 0, len(consumers))
+        cluster.run_cluster("reshard", "--shards", 3)
+        producer.execute_pipeline([("RPUSH", queue, "job") for queue in queues])
+        assert sorted(consumer.read_reply() for consumer in consumers) == [
+            [queue, "job"] for queue in sorted(queues)
+        ]
 
 
 # A needless failover of a starved machine may lose messages.
@@ -276,6 +336,38 @@ def test_clients_that_do_not_read_stay_within_the_memory_limit(start_cluster):
         )
         assert client.execute_pipeline([("STRLEN", key) for key in keys]) == [len(value)] * 60
     check_peak_memory(cluster, 512 * MIB)
+
+
+@pytest.mark.soak
+def test_large_replies_of_writes_stay_within_the_memory_limit(start_cluster):
+    settings = {"data_nodes.max_memory": "512MiB", **LONG_TIMEOUT}
+    cluster = start_cluster(shard_count=3, settings=settings)
+    with cluster.connect_to_endpoint(site="c") as client, ExitStack() as cleanup:
+        client.execute_pipeline([("SET", key, "x" * 1_000_000) for key in "abc"])
+        requests = b"".join(encode_command("GETEX", key) for key in "abc") * 1000
+        address = cluster.get_endpoints("cluster", "a")[0]
+        stalled_clients = [cleanup.enter_context(Connection(address)) for _ in range(800)]
+        for stalled_client in stalled_clients:
+            stalled_client.socket.sendall(requests)
+
+        def has_disconnected_clients():
+            assert (
+                client.execute_pipeline([("SET", f"{{{key}}}", 1) for key in "abc"]) == ["OK"] * 3
+            )
+            return int(read_info(client, "stats")[DISCONNECTIONS]) >= 100
+
+        wait_until(has_disconnected_clients, "clients are disconnected")
+    check_peak_memory(cluster, 512 * MIB)
+
+
+def test_request_that_exceeds_the_memory_gets_an_error(start_cluster):
+    cluster = start_cluster(settings={"data_nodes.max_memory": "128MiB"})
+    site_address = cluster.get_status()["sites"][1]["client_addresses"][0]
+    for address in (cluster.get_endpoints("cluster", "a")[0], site_address):
+        with Connection(address) as connection:
+            with suppress(ConnectionError):
+                connection.socket.sendall(encode_command("SET", "key", "x" * 150 * MIB))
+            assert connection.socket.recv(4) == b"-OOM"
 
 
 @pytest.mark.parametrize("site", ["b", "c"])

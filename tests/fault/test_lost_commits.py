@@ -9,6 +9,7 @@ import pytest
 from harness import run_keelkv, wait_until
 from harness.machine_image import MachineImage
 from harness.metrics import read_metrics
+from harness.recording_proxy import RecordingProxy
 
 pytestmark = pytest.mark.prefers_memory
 
@@ -56,12 +57,25 @@ def assert_election_is_blocked(cluster):
     return wait_for_problem(cluster, "has committed, and no reachable member has it")
 
 
+def store_commit_of_cluster_map(cluster, client):
+    """Appends a record to the system shard, with which each member stores the earlier commits.
+
+    Without a leader, a data node starts only the copies of a map that it knows to be committed.
+    """
+    client.execute("ACL", "SETUSER", "unused")
+    wait_until(
+        lambda: len({m["last_lsn"] for m in cluster.get_status()["cluster"]["log_members"]}) == 1,
+        "every member of the system shard has its last record",
+    )
+
+
 @pytest.fixture
 def old_image(cluster, tmp_path):
     """Returns an image of log-b1 with the counter at 1. Then sites a and b count on, while c is
     down.
     """
     with cluster.create_client() as client:
+        store_commit_of_cluster_map(cluster, client)
         client.execute("INCR", "counter")
         commit_lsn = cluster.wait_until_replicated()["shards"][0]["commit_lsn"]
         wait_until(
@@ -77,9 +91,11 @@ def old_image(cluster, tmp_path):
 
 def continue_without_site_a(cluster, old_image):
     cluster.kill_nodes("a", "b")
+    # Without their witnesses, the data nodes have not seen the later writes, nor can they rule
+    # them out.
+    cluster.wipe_nodes(*DATA_NODES)
     old_image.restore_disk_and_memory()
     cluster.start_nodes("b", "c")
-    # Nothing that runs has seen the later writes, or can rule them out.
     wait_until(
         lambda: (cluster.get_status().get("cluster") or {}).get("needs_forced_recovery"),
         "status advises force-recover",
@@ -87,6 +103,28 @@ def continue_without_site_a(cluster, old_image):
     address = cluster.seed_addresses[1]
     cluster.run_cluster("force-recover", "--accept-data-loss", address=address)
     assert read_counter(cluster) == 1
+
+
+def test_forced_recovery_of_reverted_member_with_witnesses(cluster, old_image):
+    """The system shard has lost nothing, so it may elect a primary before its recovery."""
+    cluster.kill_nodes("a", "b")
+    old_image.restore_disk_and_memory()
+    cluster.start_nodes("b", "c")
+
+    def needs_forced_recovery():
+        status = cluster.get_status()
+        shards = [status.get("cluster") or {}, *status.get("shards", [])]
+        return any(shard.get("needs_forced_recovery") for shard in shards)
+
+    wait_until(needs_forced_recovery, "status advises force-recover")
+    command = ("force-recover", "--accept-data-loss")
+    result = cluster.run_cluster(*command, address=cluster.seed_addresses[1], check=False)
+    if result.returncode != 0:
+        assert "node data-c1 has a newer cluster map" in result.stderr
+        cluster.run_cluster(*command, address=cluster.seed_addresses[2])
+    assert read_counter(cluster) == 1
+    cluster.start_nodes("a")
+    wait_for_problem(cluster, "quarantined")
 
 
 @pytest.mark.parametrize("trims_new_log", [False, True], ids=["untrimmed", "trimmed"])
@@ -209,6 +247,26 @@ def test_forced_recovery_saves_replica_on_last_member(cluster, old_image):
     cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
     assert read_counter(cluster) == LAST_COUNT
     cluster.wait_until_healthy()
+
+
+def test_forced_recovery_accepts_shard_that_has_just_elected_a_primary(cluster):
+    class DelayingProxy(RecordingProxy):
+        def inspect_recording(self, recording):
+            if b"FORCE-RECOVER" in recording:
+                cluster.start_nodes("log-a1", "log-b1")
+                cluster.wait_until_healthy()
+
+    with cluster.create_client() as client:
+        client.execute("INCR", "counter")
+    cluster.kill_nodes("log-a1", "log-b1")
+    wait_until(
+        lambda: cluster.get_status()["cluster"]["needs_forced_recovery"],
+        "status advises force-recover",
+    )
+    with DelayingProxy(cluster.address) as proxy:
+        cluster.run_cluster("force-recover", "--accept-data-loss", address=proxy.seed_addresses[0])
+        assert any(b"FORCE-RECOVER" in recording for recording in proxy.list_recordings())
+    assert read_counter(cluster) == 1
 
 
 def test_returning_copy_reports_writes_that_no_member_has(cluster, old_image):

@@ -35,6 +35,23 @@ def test_cut_off_node_refuses_the_replaced_password_of_default(cluster, password
     assert "--config FILE" in result.stderr
 
 
+def test_connections_of_default_do_not_outlive_its_reset(cluster):
+    with (
+        Connection(cluster.get_node("data-c1")["address"]) as old_client,
+        Connection(cluster.address) as administrator,
+    ):
+        old_client.execute("AUTH", "first")
+        administrator.execute("AUTH", "first")
+        administrator.execute("ACL", "SETUSER", "admin", "on", ">other", "+@all")
+        administrator.execute("AUTH", "admin", "other")
+        administrator.execute("ACL", "SETUSER", "default", "reset")
+        administrator.execute("ACL", "SETUSER", "default", "on", ">second", "~*", "&*", "+@all")
+        with pytest.raises(ConnectionError):
+            old_client.execute("ACL", "WHOAMI")
+        administrator.execute("AUTH", "second")
+        assert administrator.execute("ACL", "WHOAMI") == "default"
+
+
 def test_cut_off_node_with_peer_tls_refuses_a_formerly_open_default(start_cluster, tmp_path):
     authority = CertificateAuthority(tmp_path / "certificates")
     certificate_file, key_file = authority.issue_certificate("node")

@@ -1,12 +1,17 @@
 """Tests the rolling upgrade from the release that scripts/build-previous-release builds."""
 
 import json
+import socket
+import ssl
+import time
 from pathlib import Path
 
 import pytest
 
-from harness import ENDPOINT_KINDS, KEELKV, BenchProcess, backup, run_keelkv, wait_until
+from harness import ENDPOINT_KINDS, KEELKV, BenchProcess, Connection, backup, run_keelkv, wait_until
+from harness.certificates import CertificateAuthority
 from harness.paths import RELEASED_KEELKV
+from harness.resp import split_address
 from history.checked_load import GAME_DURATION_S, GAME_OPTIONS
 from history.linearizability import check_history
 from history.recorder import summarize_history
@@ -187,6 +192,60 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     backup.write_keys(cluster, "after")
     backup.run_backup_once(cluster, archive)
     assert backup.count_archived_keys(archive) == backup.count_keys(cluster) == 40
+
+
+# A stall of a second before the crash would let the primary confirm the time of its write.
+@pytest.mark.soak
+def test_archive_that_begins_after_an_upgrade_distrusts_earlier_takeovers(start_cluster, tmp_path):
+    cluster = start_cluster(executable=PREVIOUS_KEELKV)
+    data_nodes = [f"data-{site}1" for site in "abc"]
+    backup.write_keys(cluster, "earlier", 1)
+    cluster.kill_nodes(*data_nodes)
+    time.sleep(0.3)
+    restore_time = backup.format_time(time.time())
+    time.sleep(0.3)
+    cluster.start_nodes(*data_nodes)
+    cluster.wait_until_healthy()
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    cluster.run_cluster("finalize-upgrade", "--without-backup")
+    backup.write_keys(cluster, "later", 1)
+    archive = ["--archive", tmp_path / "archive"]
+    backup.run_backup_once(cluster, archive)
+    arguments = ["restore", *archive, "--check", "--time", restore_time]
+    assert "--allow-later-writes" in backup.run_tool(*arguments, check=False).stderr
+    assert "has 1 keys" in backup.run_tool(*arguments, "--allow-later-writes").stdout
+
+
+def test_endpoint_with_tls_reports_the_unfinalized_upgrade(start_cluster, tmp_path):
+    authority = CertificateAuthority(tmp_path / "certificates")
+    certificate_file, key_file = authority.issue_certificate("node")
+    settings = {"security.peer_tls.ca_file": authority.certificate_file}
+    for section in ("client_tls", "peer_tls"):
+        settings[f"security.{section}.certificate_file"] = certificate_file
+        settings[f"security.{section}.key_file"] = key_file
+    cluster = start_cluster(executable=PREVIOUS_KEELKV, settings=settings)
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    context = ssl.create_default_context(cafile=authority.certificate_file)
+    for kind in ENDPOINT_KINDS:
+        with Connection(cluster.get_endpoints(kind, "a")[0], 10, tls_context=context) as client:
+            reply = client.execute_pipeline([["PING"]])[0]
+        assert "run `keelkv cluster finalize-upgrade`" in reply.message
+
+    # The node also closes the connection of a client that leaves in the middle of its handshake.
+    host, port = split_address(cluster.get_endpoints("standalone", "a")[0])
+    client_hello = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), client_hello, server_hostname=host).do_handshake()
+    with socket.create_connection((host, port), timeout=10) as connection:
+        connection.sendall(client_hello.read())
+        assert connection.recv(1)
+        connection.shutdown(socket.SHUT_WR)
+        while connection.recv(65_536):
+            pass
 
 
 def test_endpoints_open_when_the_upgrade_is_finalized(previous_cluster):

@@ -19,7 +19,7 @@ from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 ENDPOINT_KINDS = ("cluster", "standalone")
 SITES = ("a", "b", "c")
-# docs/operators/operations.md allows a data node this long to drain its clients.
+# docs/operators/maintenance.md allows a data node this long to drain its clients.
 STOP_TIMEOUT_S = 90
 
 JsonObject = dict[str, Any]
@@ -52,6 +52,7 @@ class LocalCluster(ManagedCluster):
         self.executable = executable
         self._environment = dict(environment or {})
         self._clock_directory = directory.with_name(f"{directory.name}-clocks")
+        self.has_clock_shim = has_clock_shim
         if has_clock_shim:
             self._environment.update(create_shim_environment(self._clock_directory))
         self.fault_count = 0

@@ -12,6 +12,16 @@ def get_metrics_address(cluster: LocalCluster, node_name: str) -> str:
     return next(f"127.0.0.1:{node['metrics_port']}" for node in nodes if node["name"] == node_name)
 
 
+def list_metrics_addresses(cluster: LocalCluster) -> dict[str, str]:
+    """Returns the metrics address of each node and running router, by its name."""
+    nodes = tomllib.loads((cluster.directory / "keelkv.toml").read_text())["nodes"]
+    return {node["name"]: f"127.0.0.1:{node['metrics_port']}" for node in nodes} | {
+        f"router-{router['site']}": router["metrics_address"]
+        for router in cluster.get_status().get("routers", [])
+        if router["pid"]
+    }
+
+
 def fetch_page(address: str, path: str = "/metrics") -> str:
     """Returns the response's body, whatever its status. Raises OSError if HOST:PORT is down."""
     connection = http.client.HTTPConnection(*split_address(address), timeout=30)

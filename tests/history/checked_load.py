@@ -1,14 +1,18 @@
 """Generates the load that fault tests run: a recorded history beside the game workload."""
 
+import os
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from harness import ENDPOINT_KINDS, BenchProcess, LocalCluster, wait_until
+from harness.transactions import wait_until_transactions_end
 from history.linearizability import check_history
 from history.operations import Operation, save_history
 from history.recorder import Recorder, summarize_history
 from history.registers import DEFAULT_TYPE_NAMES
+from history.slot_checker import TransactionChecker
 
 GAME_OPTIONS = {"players": 2000, "rate": 6000, "connections": 24, "pipeline": 16, "threads": 1}
 # Longer than any test, which ends the benchmark with a signal.
@@ -22,7 +26,8 @@ class CheckedLoad:
 
     With `has_site_clients`, clients of all three site addresses share the keys with direct ones.
     With `has_endpoint_clients`, so do clients of every endpoint, and a part of the game uses the
-    cluster endpoints.
+    cluster endpoints. With `has_transaction_clients`, each kind of endpoint also gets the clients
+    of a TransactionChecker.
     """
 
     def __init__(
@@ -31,6 +36,7 @@ class CheckedLoad:
         has_site_clients: bool = False,
         type_names: Sequence[str] = DEFAULT_TYPE_NAMES,
         has_endpoint_clients: bool = False,
+        has_transaction_clients: bool = False,
         **game_options: Any,
     ) -> None:
         self.cluster = cluster
@@ -51,6 +57,12 @@ class CheckedLoad:
             game_options["client_site"] = [
                 f"{site}={address}" for site in seeds for address in seeds[site]
             ]
+        self._cleanup = ExitStack()
+        self._transaction_checkers = [
+            self._cleanup.enter_context(TransactionChecker(cluster, os.getpid(), kind))
+            for kind in (ENDPOINT_KINDS if has_transaction_clients else ())
+            if cluster.get_endpoints(kind)
+        ]
         self.game_report: Any = None
         self._game = BenchProcess(
             cluster.seed_addresses,
@@ -90,6 +102,10 @@ class CheckedLoad:
             details = "\n".join(map(str, violations[:MAX_REPORTED_VIOLATIONS]))
             raise AssertionError(f"{len(violations)} keys in {path} have violations:\n{details}")
         self.game_report = self._game.finish()
+        for checker in self._transaction_checkers:
+            checker.finish()
+        if self._transaction_checkers:
+            wait_until_transactions_end(self.cluster)
         stopped = [node["name"] for node in self.cluster.get_status()["nodes"] if not node["pid"]]
         assert not stopped, f"{stopped} exited"
         return operations
@@ -102,5 +118,6 @@ class CheckedLoad:
         return count
 
     def close(self) -> None:
+        self._cleanup.close()
         self._game.close()
         self.recorder.abort()

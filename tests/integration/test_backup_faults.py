@@ -1,6 +1,8 @@
 """A time that a backup has reported stays restorable, or the backup reports why it is not."""
 
+import json
 import signal
+import subprocess
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -8,7 +10,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import REPOSITORY_ROOT, run_keelkv, wait_until
+from harness import KEELKV, REPOSITORY_ROOT, run_keelkv, wait_until
 from harness.backup import (
     count_archived_keys,
     count_keys,
@@ -419,3 +421,38 @@ def test_sighup_does_not_stop_the_backup(cluster, archive):
         write_keys(cluster, "key")
         assert backup.process.poll() is None
         wait_until_archived(archive)
+
+
+@pytest.mark.parametrize("is_backup_restarted", [False, True])
+def test_backup_of_an_earlier_cluster_holds_no_log(cluster, archive, is_backup_restarted):
+    command = [KEELKV, *map(str, make_backup_arguments(cluster, archive)), "--interval", "100ms"]
+    configuration = ("--config", cluster.directory / "keelkv.toml")
+
+    def try_initialize():
+        result = run_keelkv("cluster", "init", "--shards", 1, *configuration, check=False)
+        return result.returncode == 0
+
+    with subprocess.Popen(command) as backup:
+        try:
+            wait_until_archived(archive)
+            if is_backup_restarted:
+                backup.kill()
+            cluster.reboot_nodes("a", "b", "c")
+            cluster.wipe_nodes("a", "b", "c")
+            time.sleep(1)
+            cluster.start_nodes("a", "b", "c")
+            time.sleep(1)
+            wait_until(try_initialize, "the new cluster exists")
+            backup.wait(timeout=30)
+        finally:
+            backup.kill()
+
+    def is_refused_as_other_cluster():
+        result = subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
+        return "belongs to cluster" in result.stderr
+
+    if is_backup_restarted:
+        wait_until(is_refused_as_other_cluster, "the log nodes report the new cluster's ID")
+    write_keys(cluster, "new")
+    assert json.loads(cluster.run_cluster("status", "--json").stdout)["archive_holds"] == []
+    assert "logs of 1 shards are trimmed" in cluster.run_cluster("snapshot", "--timeout", 20).stdout

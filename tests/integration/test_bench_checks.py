@@ -2,8 +2,10 @@
 
 import pytest
 
-from harness import Connection, PortRange, ValkeyCluster, run_bench, run_keelkv
+from harness import Connection, PortRange, ValkeyCluster, run_bench, run_keelkv, wait_until
+from harness.bench import BenchProcess
 from harness.client_sites import make_bench_site_options
+from harness.metrics import fetch_page, get_metrics_address, read_metrics
 
 SMALL_RUN = {"players": 200, "requests": 20_000, "connections": 8, "pipeline": 4}
 
@@ -113,3 +115,53 @@ def test_clients_in_another_site_are_delayed_and_isolated(start_cluster):
     cluster.isolate_site(client_site)
     with pytest.raises(RuntimeError, match="timed out"):
         run_bench([cluster.address], timeout=0.3, **options)
+
+
+SLOW_LOAD = {"workload": "strings", "keys": 20, "threads": 1, "duration": 0}
+
+
+def test_load_pipeline_limits_the_requests_in_flight(start_cluster):
+    cluster = start_cluster(site_delay_ms=40)
+    report = run_bench([cluster.address], load_pipeline=1, **SLOW_LOAD)
+    assert report["load"]["write"]["count"] == report["audit"]["read"]["count"] == 20
+    assert report["load"]["seconds"] >= 20 * 0.08
+
+
+def test_late_replies_of_a_load_cause_one_slot_map_query_per_second(start_cluster):
+    cluster = start_cluster(site_delay_ms=40)
+    addresses = [
+        get_metrics_address(cluster, node["name"])
+        for node in cluster.get_status()["nodes"]
+        if node["role"] == "data"
+    ]
+
+    def count_accepted_connections():
+        return sum(
+            read_metrics(address)["keelkv_connections_accepted_total"] for address in addresses
+        )
+
+    first_count = count_accepted_connections()
+    # Each write takes a round trip of 80 ms, and counts as late after 50 ms.
+    report = run_bench([cluster.address], load_rate=10, **SLOW_LOAD)
+    seconds = report["load"]["seconds"] + report["audit"]["seconds"]
+    assert count_accepted_connections() - first_count <= 20 + seconds
+
+
+def test_limited_load_retries_a_block_that_gets_oom(start_cluster):
+    cluster = start_cluster()
+    address = get_metrics_address(cluster, cluster.wait_for_primary()["node"])
+    options = {"workload": "players", "players": 16, "load_rate": 1000, "duration": 0}
+    with cluster.connect_to_primary() as connection:
+        connection.execute("CONFIG", "SET", "maxmemory", 1)
+        wait_until(
+            lambda: connection.execute_pipeline([("SET", "key", "value")]) != ["OK"],
+            "writes get OOM",
+        )
+        with BenchProcess([cluster.address], **options) as bench:
+            wait_until(
+                lambda: 'keelkv_errors_total{code="EXECABORT"}' in fetch_page(address),
+                "a block gets OOM",
+            )
+            connection.execute("CONFIG", "SET", "maxmemory", 0)
+            report = bench.wait_for_report()
+    assert report["load"]["write"]["count"] == report["audit"]["read"]["count"] == 16 * 11

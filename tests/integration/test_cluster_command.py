@@ -44,6 +44,54 @@ def test_invalid_request_is_refused(shared_cluster, arguments, message):
     assert len(shared_cluster.get_status()["shards"]) == 3
 
 
+@pytest.mark.parametrize("subcommand", ["status", "top"])
+@pytest.mark.parametrize(
+    "option, variable",
+    [("--password-file", "KEELKV_PASSWORD_FILE"), ("--tls-ca-file", "KEELKV_TLS_CA_FILE")],
+)
+def test_option_overrides_its_environment_variable(
+    shared_cluster, tmp_path, monkeypatch, subcommand, option, variable
+):
+    arguments = ["cluster", subcommand, "--address", shared_cluster.address]
+    variable_path, option_path = str(tmp_path / "from-variable"), str(tmp_path / "from-option")
+    with monkeypatch.context() as patch:
+        patch.setenv(variable, variable_path)
+        assert variable_path in run_keelkv(*arguments, check=False).stderr
+        assert option_path in run_keelkv(*arguments, option, option_path, check=False).stderr
+
+
+def run_on_peer_ports(cluster, *arguments, check=True):
+    configuration = ("--config", cluster.directory / "keelkv.toml")
+    return run_keelkv("cluster", *arguments, *configuration, check=check)
+
+
+def wait_until_all_nodes_are_reachable(cluster):
+    def are_all_reachable():
+        result = run_on_peer_ports(cluster, "status", "--json", check=False)
+        nodes = json.loads(result.stdout)["nodes"] if result.returncode == 0 else []
+        return nodes and all(node["is_reachable"] for node in nodes)
+
+    wait_until(are_all_reachable, "every node is reachable")
+
+
+@pytest.mark.parametrize("restarted_data_nodes", [(), ("data-a1", "data-b1")])
+def test_init_changes_nothing_while_a_data_node_has_a_map(cluster, restarted_data_nodes):
+    log_nodes = ("log-a1", "log-b1", "log-c1")
+    cluster.reboot_nodes(*log_nodes, *restarted_data_nodes)
+    cluster.wipe_nodes(*log_nodes)
+    cluster.start_nodes(*log_nodes, *restarted_data_nodes)
+    wait_until_all_nodes_are_reachable(cluster)
+    refusal = run_on_peer_ports(cluster, "init", "--shards", 2, check=False)
+    assert refusal.returncode == 1
+    assert "data-c1" in refusal.stderr and "stop all data nodes" in refusal.stderr
+
+    data_nodes = ("data-a1", "data-b1", "data-c1")
+    cluster.kill_nodes(*data_nodes)
+    cluster.start_nodes(*data_nodes)
+    wait_until_all_nodes_are_reachable(cluster)
+    assert "serves with 2 shards" in run_on_peer_ports(cluster, "init", "--shards", 2).stdout
+
+
 def test_snapshot_returns_when_every_log_is_trimmed(start_cluster):
     cluster = start_cluster(shard_count=3)
     with cluster.create_client() as client:
@@ -120,6 +168,8 @@ def test_removed_nodes_are_not_ready(start_cluster):
         assert fetch_page(address, "/ready") in ("ready\n", "ok\n")
         cluster.run_cluster("remove-node", "--name", name)
         wait_until(lambda: cause in fetch_page(address, "/ready"), f"{name} is not ready")
+    logs = cluster.read_process_logs(100_000)
+    assert "moving a log member of system shard to log-a2" in logs and "4294967295" not in logs
 
 
 def test_example_configuration_is_valid():

@@ -364,6 +364,56 @@ def test_token_of_a_script_follows_its_key_in_another_slot(start_cluster, archiv
     assert resend_after_repair(new_cluster, early_time) == (1100, "1100")
 
 
+@pytest.mark.parametrize("token_tag, key_tag", ["pq", "qp"])
+def test_resend_between_pattern_repairs_keeps_a_token(cluster, archive, token_tag, key_tag):
+    key = f"{{{key_tag}}}:gold"
+    payment = make_payment(f"{{{token_tag}}}a", key)
+    with cluster.connect_to_endpoint() as endpoint:
+        endpoint.execute("SET", key, 1000)
+        early_time = record_time()
+        assert endpoint.execute(*payment) == 1100
+        late_time = record_time()
+        run_backup_once(cluster, archive)
+        repair_keys(archive, cluster, early_time, "--match", "*:gold")
+        assert endpoint.execute(*payment) == 1100
+        repair_keys(archive, cluster, late_time, "--match", "*:gold")
+        with pytest.raises(ReplyError, match="a repair has undone"):
+            endpoint.execute(*payment)
+        assert endpoint.execute("GET", key) == "1100"
+
+
+def test_resend_between_repairs_keeps_a_token_with_a_large_reply(cluster, archive):
+    large_pop = ("IDEMPOTENT", "{s}a", "LPOP", "{s}queue", 34)
+    with cluster.connect_to_primary() as primary:
+        primary.execute_pipeline([("RPUSH", "{s}queue", "x" * 1_000_000)] * 35)
+        early_time = record_time()
+        primary.execute(*large_pop)
+        late_time = record_time()
+        run_backup_once(cluster, archive)
+        repair_keys(archive, cluster, early_time, "--hash-tag", "s")
+        assert len(primary.execute(*large_pop)) == 34
+        repair_keys(archive, cluster, late_time, "--hash-tag", "s")
+        with pytest.raises(ReplyError, match="a repair has undone"):
+            primary.execute(*large_pop)
+        assert primary.execute("LLEN", "{s}queue") == 1
+
+
+@pytest.mark.parametrize("pattern", ["*:gold", "*:rank"])
+def test_token_that_a_reference_has_restored_survives_a_partial_repair(cluster, archive, pattern):
+    increments = [("INCR", "player:{q}:gold"), ("INCR", "player:{r}:rank")]
+    block = [("MULTI",), ("IDEMPOTENT", "{p}a"), *increments, ("EXEC",)]
+    with cluster.connect_to_endpoint() as endpoint:
+        endpoint.execute("SET", "other", 1)
+        early_time = record_time()
+        assert endpoint.execute_pipeline(block)[-1] == ["OK", 1, 1]
+        late_time = record_time()
+        run_backup_once(cluster, archive)
+        repair_keys(archive, cluster, early_time, "--match", "player:*")
+        repair_keys(archive, cluster, late_time, "--match", "player:*")
+        repair_keys(archive, cluster, early_time, "--match", pattern)
+        assert "a repair has undone" in str(endpoint.execute_pipeline(block)[-1])
+
+
 def test_restore_keeps_the_fences_of_an_earlier_one(cluster, archive):
     execute_all(cluster, ("SET", "gold", "archived"))
     restore_time = record_time()

@@ -46,8 +46,11 @@ class HoldingProxy(RecordingProxy):
         """Returns once the request is held."""
         command = [KEELKV, *map(str, arguments), "--address", self.seed_addresses[0]]
         process = subprocess.Popen(command)
-        wait_until(self._is_holding.is_set, "the tool sends the request")
+        self.wait_for_request()
         return process
+
+    def wait_for_request(self) -> None:
+        wait_until(self._is_holding.is_set, "the tool sends the request")
 
     def deliver_request(self) -> None:
         self._may_deliver.set()
@@ -190,3 +193,31 @@ def test_distant_import_replaces_a_key_that_a_client_keeps_writing(cluster, inpu
         subprocess.run(
             [KEELKV, "import", input_path, "--address", proxy.seed_addresses[0]], check=True
         )
+
+
+@pytest.mark.parametrize(
+    "arguments, held_bytes",
+    [(["abort"], b"DISCARD"), (["detach", "--allow-incomplete"], b"KEEP")],
+    ids=["abort", "detach"],
+)
+def test_incomplete_slots_serve_reads_before_any_is_unlocked(
+    cluster, standalone, start_migration, arguments, held_bytes
+):
+    """redis-py resends a whole pipeline after LOADING, including the writes that have succeeded."""
+
+    def list_error_codes():
+        with cluster.connect_to_primary() as primary:
+            replies = primary.execute_pipeline([("GET", "absent"), ("SET", "key", 1)])
+        return [getattr(reply, "code", None) for reply in replies]
+
+    standalone.execute("SET", "key", "source")
+    address = cluster.wait_for_primary()["address"]
+    with HoldingProxy(address, b"ABSTTL") as proxy:
+        migration = start_migration(proxy, [standalone.address])
+        proxy.wait_for_request()
+        migration.process.kill()
+    assert list_error_codes() == ["LOADING", "MIGRATING"]
+    with HoldingProxy(address, held_bytes) as proxy:
+        with proxy.start_tool("migration", *arguments) as process:
+            process.kill()
+    assert list_error_codes() == [None, "MIGRATING"]

@@ -406,7 +406,7 @@ def test_results_of_options_that_keelkv_lacks_are_reloaded(
 
 
 def test_documented_acl_rules_suffice(cluster, valkey, start_migration, tmp_path):
-    manual = (REPOSITORY_ROOT / "docs/operators/import-export.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/operators/migration.md").read_text()
     source_rules, target_rules = re.findall(r"(?m)^ACL SETUSER migration .*", manual)
     password_path = tmp_path / "password"
     password_path.write_text("PASSWORD")

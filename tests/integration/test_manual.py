@@ -54,6 +54,16 @@ def test_relative_links_name_existing_files_and_headings():
     assert not broken_links, "\n".join(broken_links)
 
 
+def test_package_installs_every_file_that_the_manual_links_to():
+    rules = read_file("cmake/packaging.cmake")
+    file_lists = re.findall(r"install\(\w+ ([\w. ]+) DESTINATION share/doc/keelkv", rules)
+    installed_names = set(" ".join(file_lists).split())
+    for page in [REPOSITORY_ROOT / "README.md", *REPOSITORY_ROOT.glob("docs/**/*.md")]:
+        for link in re.findall(r"\]\(([^):#\s]+)[#)]", page.read_text()):
+            target = (page.parent / link).resolve().relative_to(REPOSITORY_ROOT.resolve())
+            assert target.parts[0] in installed_names, f"{page}: {link}"
+
+
 def test_known_issues_name_exactly_the_expected_failures():
     open_names = {
         f"{path.parent.name}/{path.stem}"

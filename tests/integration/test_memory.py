@@ -94,6 +94,29 @@ def test_resident_memory_follows_the_data_after_churn(start_cluster, round_bytes
             assert connection.execute("MGET", *keys) == [value] * len(keys)
 
 
+def test_every_defragmentation_pass_ends(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    value = random.Random(1).randbytes(1000)
+    batches = [list_batch_keys(tag, 0) for tag in range(120)]
+    with cluster.connect_to_primary() as connection:
+        for keys in batches:
+            set_keys(connection, keys, value)
+        for keys in batches:
+            connection.execute("DEL", *keys[::2])
+
+    for node_name in list_data_nodes(cluster):
+        address = get_metrics_address(cluster, node_name)
+
+        def has_finished_pass(address=address):
+            metrics = read_metrics(address)
+            return (
+                metrics["keelkv_defragmented_bytes_total"] > 0
+                and metrics["keelkv_defragmenting_workers"] == 0
+            )
+
+        wait_until(has_finished_pass, f"{node_name} finishes a defragmentation pass", 60, 0.2)
+
+
 def test_full_node_of_a_replica_stops_growth_until_keys_are_deleted(start_cluster):
     max_memory_bytes = 192 * MIB
     cluster = start_cluster(

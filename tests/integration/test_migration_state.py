@@ -57,6 +57,14 @@ def test_refused_replication_leaves_no_migration(cluster, standalone, start_migr
         assert sorted(primary.execute("KEYS", "*")) == ["imported", "live"]
 
 
+def test_refused_cluster_command_stops_the_messages_behind_it(cluster, standalone, start_migration):
+    start_migration(cluster, [standalone.address]).wait_until_following()
+    with cluster.connect_to_endpoint() as client:
+        for command in [("FLUSHALL",), ("FUNCTION", "LOAD", LIBRARY)]:
+            replies = client.execute_pipeline([command, ("PUBLISH", "channel", "changed")])
+            assert replies[0].code == "MIGRATING" and isinstance(replies[1], ReplyError)
+
+
 def test_clients_cannot_write_until_the_cutover(cluster, standalone, start_migration):
     standalone.execute("RPUSH", "{a}list", 1)
     migration = start_migration(cluster, [standalone.address])

@@ -139,6 +139,15 @@ def test_abort_keeps_only_complete_contents(cluster, archive, held_bytes, expect
     assert "no restore is in progress" in abort_restore(cluster, check=False).stderr
 
 
+def test_reads_are_served_before_any_slot_accepts_writes(cluster, archive):
+    """redis-py resends a whole pipeline after LOADING, including the writes that have succeeded."""
+    execute_all(cluster, ("SET", "key", "archived"))
+    run_backup_once(cluster, archive)
+    kill_restore(cluster, archive, b"KEEP", "--replace")
+    read_reply, write_reply = execute_on_primary(cluster, ("GET", "key"), ("SET", "key", 1))
+    assert (read_reply, write_reply.code) == ("archived", "MIGRATING")
+
+
 def test_later_restore_fences_a_running_one(cluster, archive):
     execute_all(cluster, ("SET", "key", "early"))
     early_time = record_time()

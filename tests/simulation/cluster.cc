@@ -52,6 +52,7 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     client_options.machine_id = make_machine_id(compute_checksum(make_node_name(
         options_.shared_machine_sites.contains(make_site_name(index)) ? "log" : "data", index)));
     client_options.has_explicit_machine = options_.has_explicit_machines;
+    client_options.has_local_reads &= index != options_.index_without_local_reads;
     client_options.site = make_site_name(index);
     data_nodes_.push_back(std::make_unique<SimulatedDataNode>(
         scheduler_, network_, index, std::move(client_options), options_.max_clock_rate_error));

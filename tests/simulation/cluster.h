@@ -23,6 +23,7 @@ struct ClusterOptions {
   bool has_explicit_machines = true;  // Otherwise the machine IDs stand for boot IDs.
   bool has_witnesses = true;     // Otherwise each data node starts without a memory of its logs.
   log::LogClientOptions client;  // The cluster fills in node_name and site.
+  std::optional<std::size_t> index_without_local_reads;  // This data node has that setting off.
   // Leases adapt if this is below client.lease_duration.
   Duration min_lease_duration = Duration::max();
 };

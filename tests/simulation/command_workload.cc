@@ -286,11 +286,14 @@ CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, sha
                          SimulatedLinks* links)
     : workload_(workload), node_(node), links_(links), port_(*this, shard, node.get_site()) {
   port_.settings.commands = workload.settings;
+  const auto connect = [this](ClientSocket::ReplyHandler handle_reply) {
+    return std::make_unique<PortSocket>(port_, ++connection_count_, std::move(handle_reply));
+  };
+  if (workload.make_other_client)
+    other_client_ =
+        workload.make_other_client(node.get_worker(), "port of " + node.get_name(), connect);
   if (!workload.has_port_clients) return;
   if (workload.slot_workload) {
-    const auto connect = [this](ClientSocket::ReplyHandler handle_reply) {
-      return std::make_unique<PortSocket>(port_, ++connection_count_, std::move(handle_reply));
-    };
     for (const GroupKeys& keys : {GroupKeys(0), GroupKeys(1)}) {
       for (const bool is_replica_reader : {false, false, false, false, true}) {
         const auto is_served = [&shard, is_replica_reader, slot = get_key_slot(keys.tag)] {
@@ -298,7 +301,10 @@ CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, sha
                  (is_replica_reader || shard.get_role() == shard::Role::kPrimary);
         };
         slot_connections_.emplace_back(*workload.slot_workload, node.get_worker(), connect,
-                                       keys.tag, is_replica_reader, is_served);
+                                       keys.tag,
+                                       is_replica_reader ? slot_check::ClientKind::kReplicaReader
+                                                         : slot_check::ClientKind::kTotalOrder,
+                                       is_served);
       }
     }
     return;
@@ -341,7 +347,7 @@ bool CommandPort::is_idle() const {
 
 void CommandPort::schedule_at(MonotonicTime time, std::function<void()> action) {
   // A busy worker handles further messages of the log before it wakes a client.
-  if (workload_.uses_gateways && workload_.scheduler.draw_chance(0.1)) {
+  if (workload_.uses_gateways && workload_.scheduler.draw_stall(0.1)) {
     time += workload_.scheduler.draw_log_uniform_duration(10us, 20ms);
   }
   node_.get_worker().schedule(node_.get_clock().get_delay_until(time), std::move(action));

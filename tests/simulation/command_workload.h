@@ -28,6 +28,9 @@ struct CommandWorkload {
   std::deque<Invocation> token_writes;
   bool is_running = true;
   bool has_port_clients = true;  // Otherwise the ports only serve endpoints.
+  // If this is set, each port has a further client, which it neither checks nor awaits.
+  std::function<std::shared_ptr<void>(Thread&, const std::string& name, Connector)>
+      make_other_client;
   // If this exists, its clients replace those of `checker`.
   std::optional<slot_check::SlotWorkload> slot_workload;
 
@@ -82,6 +85,7 @@ class CommandPort final : private server::TestWorker {
   std::vector<std::unique_ptr<Client>> clients_;
   std::deque<SlotConnection> slot_connections_;
   std::vector<std::unique_ptr<CounterClient>> counter_clients_;
+  std::shared_ptr<void> other_client_;
 };
 
 }  // namespace keelkv::simulation

@@ -69,7 +69,7 @@ void EndpointClient::schedule_batch() {
                                   std::to_underlying(requests_[0].kind), requests_[0].tag_index,
                                   name_);
     }
-    if (requests_.size() < kMaxPipelineLength) send_batch();
+    if (requests_.size() < kMaxPipelineLength && !workload_.is_paused) send_batch();
   });
 }
 
@@ -248,13 +248,20 @@ void EndpointClient::check_register(const Request& request, std::size_t number) 
 
 ClientGroup::ClientGroup(EndpointWorkload& workload, Thread& thread, const std::string& name,
                          EndpointKind kind, const Connector& connect, std::size_t client_count) {
+  for (std::shared_ptr<void>& client : other_clients_) {
+    if (workload.make_other_client)
+      client = workload.make_other_client(workload, thread, name, kind, connect);
+  }
   for (std::size_t index = 0; index < client_count; ++index) {
     if (workload.slot_workload == nullptr) {
       clients_.emplace_back(workload, thread, name, kind, connect);
     } else {
-      slot_connections_.emplace_back(*workload.slot_workload, thread, connect,
-                                     make_key(index % 2, ""),
-                                     /*is_replica_reader=*/false, [] { return true; });
+      slot_connections_.emplace_back(
+          *workload.slot_workload, thread, connect, make_key(index % 2, ""),
+          kind == EndpointKind::kCluster ? slot_check::ClientKind::kSlotOrder
+                                         : slot_check::ClientKind::kTotalOrder,
+          [] { return true; },
+          [&workload, name] { return workload.unaffected_names.contains(name); });
     }
   }
 }

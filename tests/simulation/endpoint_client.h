@@ -13,6 +13,11 @@
 
 namespace keelkv::simulation {
 
+struct EndpointWorkload;
+
+using ClientFactory = std::function<std::shared_ptr<void>(
+    EndpointWorkload&, Thread&, const std::string& name, EndpointKind, Connector)>;
+
 // Holds what all these clients share. It lives for a whole run.
 struct EndpointWorkload {
   explicit EndpointWorkload(Scheduler& run_scheduler) : scheduler(run_scheduler) {}
@@ -22,10 +27,13 @@ struct EndpointWorkload {
   // If this is set, its clients replace the EndpointClients.
   slot_check::SlotWorkload* slot_workload = nullptr;
   bool is_running = true;
+  bool is_paused = false;  // Only the clients of `make_other_client` send requests meanwhile.
   bool allows_data_loss = false;  // The values of the replies are then not checked.
   // The clients of the nodes and routers with these names must get no error.
   std::set<std::string> unaffected_names;
   std::size_t client_count = 0;
+  // If this is set, each ClientGroup has two further clients, which it neither checks nor awaits.
+  ClientFactory make_other_client;
 };
 
 class EndpointClient {
@@ -114,6 +122,7 @@ class ClientGroup {
  private:
   std::deque<EndpointClient> clients_;
   std::deque<SlotConnection> slot_connections_;
+  std::array<std::shared_ptr<void>, 2> other_clients_;
 };
 
 }  // namespace keelkv::simulation

@@ -63,7 +63,10 @@ void Network::send(const std::shared_ptr<Socket>& socket, int side, std::string 
     return deliver_after(draw_late_delay(), std::move(bytes));
   }
   Duration& arrival_time = socket->sides[side].last_arrival_time;
-  arrival_time = std::max(arrival_time, scheduler_.get_time() + draw_delay(*socket));
+  Duration delay = draw_delay(*socket);
+  if (!path_delays.empty())
+    delay += path_delays[{socket->sides[1 - side].node.name, socket->sides[side].node.name}];
+  arrival_time = std::max(arrival_time, scheduler_.get_time() + delay);
   deliver_after(arrival_time - scheduler_.get_time(), std::move(bytes));
 }
 

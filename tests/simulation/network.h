@@ -34,6 +34,9 @@ class Network {
   // Each site has a one-way delay that is added to its traffic with the other sites.
   std::map<std::string, Duration> extra_site_delays;
 
+  // This delay is added to what the first node of a key sends to the second.
+  std::map<std::pair<std::string, std::string>, Duration> path_delays;
+
   // Represents a gray failure of all traffic from and to one node.
   struct NodeImpairment {
     Duration delay{};  // The delay is one way.

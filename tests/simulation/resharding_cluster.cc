@@ -241,6 +241,8 @@ void ReshardingCluster::send_message(std::string bytes) {
     finished_attempt_ = finish->transfer.attempt;
   if (const auto* request = std::get_if<shard::ImportFinishDuringRead>(&message))
     finished_attempt_ = request->finish.transfer.attempt;
+  if (const auto* request = std::get_if<shard::ImportFinishWithOutcomes>(&message))
+    finished_attempt_ = request->finish.transfer.attempt;
   const auto* reply = std::get_if<shard::ImportReply>(&message);
   if (reply != nullptr && last_fault_time_ < 0s &&
       ((reply->outcome == shard::ImportOutcome::kInterrupted &&

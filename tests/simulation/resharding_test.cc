@@ -19,7 +19,7 @@ constexpr std::size_t kKeyCount = 40;
 constexpr std::size_t kCodeCount = 3;
 constexpr int kOperationCount = 200;
 
-// The limits of docs/operators/resharding.md, less the time that the cluster itself needs.
+// The limits of docs/developers/shard-addresses.md, less the time that the cluster itself needs.
 constexpr Duration kMaxTopologyAge = 400ms;
 constexpr Duration kMaxWriteFanOut = 4500ms;
 constexpr Duration kMaxReadFanOut = 240ms;

@@ -126,9 +126,13 @@ bool InjectionScope::handle_point(std::string_view name) {
 }
 
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
-                          DoubleFault double_fault, std::size_t data_node_count) {
+                          DoubleFault double_fault, std::size_t data_node_count,
+                          std::uint32_t shard_count, bool has_local_reads) {
   ClusterOptions options = draw_cluster_options(seed);
   if (data_node_count != 0) options.data_node_count = data_node_count;
+  if (shard_count != 0) options.shard_count = shard_count;
+  if (has_local_reads) options.client.read_mode = ReadMode::kConfirmed;
+  options.client.has_local_reads = has_local_reads;
   Cluster cluster(seed, options);
   Scheduler& scheduler = cluster.get_scheduler();
   cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
@@ -217,7 +221,7 @@ SeedRange get_seed_range(SeedRange default_range) {
 
 void expect_seeds_pass(SeedRange default_range,
                        const std::function<RunResult(std::uint64_t seed)>& run) {
-  InjectionScope scope;
+  InjectionScope scope(std::getenv("KEELKV_ENABLE") == nullptr ? "" : std::getenv("KEELKV_ENABLE"));
   const SeedRange range = get_seed_range(default_range);
   for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
     const RunResult result = run_seed(seed, run);
@@ -234,6 +238,16 @@ void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
   // Under a sanitizer, the search for these bugs takes minutes. It therefore begins at the seed
   // that last exposed each, and wraps around, so an outdated entry only costs time.
   const std::map<std::string, std::uint64_t> start_indexes{
+      {"bug_abort_after_execute_timeout", 4},
+      {"bug_accept_older_path", 2},  // In seed 1 it fails a KEELKV_CHECK, which aborts the search.
+      {"bug_commit_without_causes", 4},
+      {"bug_execute_below_floor", 10},
+      {"bug_forget_without_causes", 4},
+      {"bug_ignore_overwritten_changes", 11},
+      {"bug_lose_locks_in_snapshot", 9},
+      {"bug_release_without_cause", 4},
+      {"bug_repeat_slow_request_at_lock", 2},
+      {"bug_resolve_without_floor", 13},
       {"bug_delete_conflicting_log", 220},
       {"bug_keep_expired_data_in_fork", 14},
       {"bug_forget_bypass", 227},

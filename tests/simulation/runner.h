@@ -47,10 +47,11 @@ enum class DoubleFault {
 
 // Draws a cluster from `seed` and runs the application under random faults. Then it ends the faults
 // and requires that the application is available again, all members vote and all copies converge.
-// The number of data nodes is drawn too if `data_node_count` is 0.
+// The number of data nodes is drawn too if `data_node_count` is 0, and likewise that of shards.
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
                           DoubleFault double_fault = DoubleFault::kNone,
-                          std::size_t data_node_count = 0);
+                          std::size_t data_node_count = 0, std::uint32_t shard_count = 0,
+                          bool has_local_reads = false);
 
 // Injects one failure into the site of `node`, and repairs it. Data node 0 loses its last messages.
 void run_single_failure(Cluster& cluster, SimulatedDataNode& node);
@@ -70,7 +71,8 @@ struct SeedRange {
 SeedRange get_seed_range(SeedRange default_range);
 
 // Fails the current test for each seed with a violation. If KEELKV_SEEDS is set, prints the count
-// of each injection point as "point NAME COUNT".
+// of each injection point as "point NAME COUNT". KEELKV_ENABLE may name a deliberate bug, to find
+// the tests that expose it.
 void expect_seeds_pass(SeedRange default_range,
                        const std::function<RunResult(std::uint64_t seed)>& run);
 

@@ -36,6 +36,9 @@ class Scheduler {
   std::uint64_t draw_integer() { return random_(); }
   std::size_t draw_index(std::size_t count) { return random_() % count; }
   bool draw_chance(double probability);
+  // Draws whether a thread delays a piece of work, which a test of latencies can turn off.
+  bool draw_stall(double probability) { return has_stalls_ && draw_chance(probability); }
+  void disable_stalls() { has_stalls_ = false; }
   Duration draw_duration(Duration min, Duration max);
   // Each power of two between `min` and `max` is about equally likely.
   Duration draw_log_uniform_duration(Duration min, Duration max);
@@ -67,6 +70,7 @@ class Scheduler {
   };
 
   const bool is_tracing_;
+  bool has_stalls_ = true;
   std::mt19937_64 random_;
   Duration time_{};
   std::uint64_t next_sequence_ = 0;

@@ -230,10 +230,20 @@ class ShardApplication::Copy final : private shard::ShardHost {
 
   void tick() {
     shard_.tick();
+    if (command_port_) {
+      const bool is_full = application_.has_memory_shortages_ && scheduler_.draw_chance(0.2);
+      get_port().data_bytes = is_full ? get_port().settings.max_memory_bytes + 1 : 0;
+    }
     if (application_.defragments_ && !shard_.is_offloaded())
       defragmenter_.run_step(shard_.get_database());
     if (shard_.get_divergence_monitor().get_rebuild_count() > 0) {
       application_.report(node_, "a copy's state differs from the primary's");
+    }
+    if (application_.decision_checker_ && !application_.moves_slots_ &&
+        shard_.get_role() == shard::Role::kReplica && !shard_.is_offloaded()) {
+      application_.report(node_,
+                          application_.decision_checker_->check_causes(
+                              shard_.get_id(), shard_.get_applied_lsn(), shard_.get_database()));
     }
     if (application_.takes_snapshots_ && !shard_.is_offloaded()) advance_snapshot();
     if (application_.moves_slots_ && shard_.get_role() == shard::Role::kPrimary) advance_move();
@@ -288,6 +298,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
       if (application_.topology_ &&
           scheduler_.draw_chance(application_.endpoint_options_.early_map_probability)) {
         application_.topology_->set_slot_owner(slot, target);
+        if (application_.decision_checker_) application_.schedule_map_correction();
       }
     }
   }
@@ -389,6 +400,7 @@ class ShardApplication::Node final : public NodeApplication {
       endpoint.emplace(*application.endpoint_workload_, *application.topology_, node, *links,
                        application.endpoint_options_.request_timeout,
                        /*client_count=*/application.routers_.empty() ? 2 : 1);
+      for (Copy& copy : copies) copy.get_port().endpoint_streams = &endpoint->get_streams();
     }
   }
 
@@ -449,12 +461,31 @@ void ShardApplication::enable_slot_workload() {
   defragments_ = scheduler.draw_chance(0.5);
 }
 
+// A move waits for the release of its slot's locks, which a wrong map sends to the target. The real
+// controller never names the target early, so such a map is only an outdated one.
+void ShardApplication::schedule_map_correction() {
+  Scheduler& scheduler = cluster_.get_scheduler();
+  scheduler.schedule(scheduler.draw_duration(50ms, 500ms), [this, id = latest_move_.move_id] {
+    if (move_source_ && latest_move_.move_id == id)
+      topology_->set_slot_owner(latest_move_.slots[0].first, *move_source_);
+  });
+}
+
+void ShardApplication::enable_transactions() {
+  decision_checker_.emplace();
+  std::vector<std::string> hash_tags(kTagCount);
+  for (std::size_t index = 0; index < kTagCount; ++index)
+    hash_tags[index] = fmt::format("{{{}}}", get_key_name(index));
+  command_workload_->slot_workload->spread_keys(std::move(hash_tags));
+}
+
 EndpointWorkload& ShardApplication::enable_endpoints(const EndpointOptions& options) {
   endpoint_options_ = options;
   topology_.emplace(cluster_, slot_owners_);
   command_workload_->has_port_clients = false;
   EndpointWorkload& workload = endpoint_workload_.emplace(cluster_.get_scheduler());
   if (has_slot_workload()) workload.slot_workload = &*command_workload_->slot_workload;
+  workload.make_other_client = options.make_other_client;
   if (!options.has_routers) return workload;
   const auto find_endpoint = [](SimulatedDataNode& node) -> SimulatedEndpoint& {
     return *static_cast<Node&>(node.get_application()).endpoint;
@@ -468,6 +499,10 @@ EndpointWorkload& ShardApplication::enable_endpoints(const EndpointOptions& opti
 
 std::unique_ptr<NodeApplication> ShardApplication::start_node(SimulatedDataNode& node) {
   return std::make_unique<Node>(*this, node);
+}
+
+void ShardApplication::reset_links(SimulatedDataNode& node) {
+  static_cast<Node&>(node.get_application()).links->reset_remote_connections();
 }
 
 ShardApplication::Copy& ShardApplication::get_copy(SimulatedDataNode& node, ShardId shard_id) {
@@ -545,7 +580,7 @@ bool ShardApplication::has_converged() {
     SimulatedDataNode* leader = cluster_.find_leader(shard_id);
     if (leader == nullptr) return false;
     shard::Shard& primary = get_copy(*leader, shard_id).get_shard();
-    if (primary.is_offloaded()) return false;
+    if (primary.is_offloaded() || has_lock_or_decision(primary.get_database())) return false;
     owned_slot_count += primary.get_slot_ownership().get_served_slots().count();
     std::size_t gateway_client_count = 0;
     for (const auto& node : cluster_.get_data_nodes()) {
@@ -580,9 +615,11 @@ bool ShardApplication::has_converged() {
 bool ShardApplication::check_slot_histories() {
   slot_check::SlotWorkload& workload = *command_workload_->slot_workload;
   if (!workload.is_audit_complete()) return false;
+  if (is_data_loss_allowed_) return true;
   // The model has the production thresholds, so it shares none of the code for large values.
   const std::uint64_t seed = std::exchange(threshold_seed, 0);
-  const std::string violation = workload.find_violation(/*clock_tolerance_ms=*/5);
+  const std::string violation =
+      workload.find_violation(/*clock_tolerance_ms=*/allows_clock_faults_ ? 1'000'000'000 : 5);
   threshold_seed = seed;
   if (!violation.empty()) cluster_.get_scheduler().report_violation("{}", violation);
   return true;

@@ -8,6 +8,7 @@
 #include "simulation/clock_faults.h"
 #include "simulation/cluster.h"
 #include "simulation/command_workload.h"
+#include "simulation/decision_checker.h"
 #include "simulation/key_workload.h"
 #include "simulation/simulated_reservations.h"
 #include "simulation/simulated_router.h"
@@ -21,6 +22,7 @@ struct EndpointOptions {
   double early_map_probability = 0;
   // This adds a router for each kind of endpoint, and leaves the endpoints fewer direct clients.
   bool has_routers = false;
+  ClientFactory make_other_client = {};  // See EndpointWorkload.
 };
 
 class ShardApplication final : public Application {
@@ -38,6 +40,8 @@ class ShardApplication final : public Application {
   void enable_command_workload() { command_workload_.emplace(cluster_.get_scheduler()); }
   // Adds the clients of support/slot_check. No clock is faulty then.
   void enable_slot_workload();
+  // Spreads the keys of those clients over several slots. It needs endpoints.
+  void enable_transactions();
   // Makes most clients of the enabled workload use their node's gateway.
   CommandWorkload& enable_gateways() {
     command_workload_->uses_gateways = true;
@@ -47,13 +51,23 @@ class ShardApplication final : public Application {
   EndpointWorkload& enable_endpoints(const EndpointOptions& options);
   // Otherwise this is drawn. Precondition: there are several shards.
   void enable_slot_moves() { moves_slots_ = true; }
+  void disable_slot_moves() { moves_slots_ = false; }
+  bool is_slot_moving() const { return move_source_.has_value(); }
+  // Resets the links between `node` and other sites. Call it on that node's worker.
+  static void reset_links(SimulatedDataNode& node);
   std::deque<SimulatedRouter>& get_routers() { return routers_; }
   // Makes every slow write reserve memory and log space, of which the nodes sometimes have little.
   void enable_reservations() {
     ledgers_.emplace(cluster_);
     command_workload_->slot_workload->allow_refused_reservations();
   }
-  bool controls_clocks() const override { return clock_faults_ || has_slot_workload(); }
+  // Makes each copy reach its memory limit now and then. It needs reservations.
+  void enable_memory_shortages() { has_memory_shortages_ = true; }
+  // The deadlines of the slot workload may then pass at any time.
+  void allow_clock_faults() { allows_clock_faults_ = true; }
+  bool controls_clocks() const override {
+    return clock_faults_ || (has_slot_workload() && !allows_clock_faults_);
+  }
   bool supports_previous_version() const override { return !endpoint_workload_; }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
@@ -66,6 +80,7 @@ class ShardApplication final : public Application {
     remaining_expiry_crash_count_ = 0;
     if (clock_faults_) clock_faults_->stop();
     if (ledgers_) ledgers_->end_shortages();
+    has_memory_shortages_ = false;
     if (command_workload_) command_workload_->has_link_faults = false;
   }
   bool is_available() override;
@@ -90,6 +105,7 @@ class ShardApplication final : public Application {
   bool uses_gateways() const { return command_workload_ && command_workload_->uses_gateways; }
   void report(const SimulatedDataNode& node, const std::string& violation);
   void handle_hidden_fields(SimulatedDataNode& primary);
+  void schedule_map_correction();
   void deliver_move_message(ShardId shard_id, const std::string& message);
 
   Cluster& cluster_;
@@ -97,6 +113,7 @@ class ShardApplication final : public Application {
   ReplyChecker checker_;
   std::optional<CommandWorkload> command_workload_;
   std::optional<EndpointWorkload> endpoint_workload_;
+  std::optional<DecisionChecker> decision_checker_;  // It exists if there are transactions.
   EndpointOptions endpoint_options_;
   std::optional<SimulatedTopology> topology_;
   std::deque<SimulatedRouter> routers_;
@@ -106,6 +123,8 @@ class ShardApplication final : public Application {
   const bool takes_snapshots_;
   bool moves_slots_;
   bool defragments_ = true;
+  bool has_memory_shortages_ = false;
+  bool allows_clock_faults_ = false;
   int remaining_expiry_crash_count_ = 0;
   bool is_data_loss_allowed_ = false;
   bool is_workload_running_ = true;

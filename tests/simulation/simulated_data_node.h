@@ -23,6 +23,7 @@ class SimulatedDataNode {
   const std::string& get_name() const { return options_.node_name; }
   const std::string& get_site() const { return options_.site; }
   MachineId get_machine_id() const { return options_.machine_id; }
+  bool has_local_reads() const { return options_.has_local_reads; }
   Clock& get_clock() { return clock_; }
   bool is_running() const { return process_ != nullptr; }
   ClusterVersion get_cluster_version() const { return cluster_version_; }

@@ -137,7 +137,7 @@ SimulatedEndpoint::SimulatedEndpoint(EndpointWorkload& workload, SimulatedTopolo
       node_(node),
       links_(links),
       streams_(*this, {node.get_name(), node.get_site(), workload.scheduler.draw_integer(),
-                       request_timeout}),
+                       request_timeout, node.has_local_reads()}),
       cluster_port_(*this, EndpointKind::kCluster, node.get_name(), node.get_site()),
       standalone_port_(*this, EndpointKind::kStandalone, node.get_name(), node.get_site()) {
   refresh_topology();
@@ -177,7 +177,7 @@ void SimulatedEndpoint::schedule_update_at(MonotonicTime time) {
 // A busy worker handles further items of its links before it wakes a client.
 void SimulatedEndpoint::schedule_at(MonotonicTime time, std::function<void()> action) {
   Scheduler& scheduler = node_.get_worker().get_scheduler();
-  if (scheduler.draw_chance(0.1)) time += scheduler.draw_log_uniform_duration(10us, 10ms);
+  if (scheduler.draw_stall(0.1)) time += scheduler.draw_log_uniform_duration(10us, 10ms);
   node_.get_worker().schedule(node_.get_clock().get_delay_until(time), std::move(action));
 }
 

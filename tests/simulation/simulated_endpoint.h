@@ -42,6 +42,7 @@ class SimulatedEndpoint final : private server::EndpointStreams::Host, private s
   ~SimulatedEndpoint() override;
 
   void accept_router(SimulatedPipe& pipe, EndpointKind kind);
+  server::EndpointStreams& get_streams() { return streams_; }
   const std::deque<ClientGroup>& get_clients() const { return clients_; }
 
  private:

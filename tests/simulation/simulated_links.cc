@@ -23,7 +23,7 @@ class SimulatedLinks::Link final : public server::Link, public std::enable_share
  private:
   void schedule_flush() override {
     Scheduler& scheduler = thread_.get_scheduler();
-    const Duration delay = scheduler.draw_chance(0.05) ? scheduler.draw_duration({}, 5ms) : 5us;
+    const Duration delay = scheduler.draw_stall(0.05) ? scheduler.draw_duration({}, 5ms) : 5us;
     thread_.schedule(delay, [self = weak_from_this()] {
       if (const auto link = self.lock()) link->flush();
     });
@@ -31,7 +31,7 @@ class SimulatedLinks::Link final : public server::Link, public std::enable_share
 
   void flush() {
     flush_items(send_frame_);
-    const bool is_congested = thread_.get_scheduler().draw_chance(0.05);
+    const bool is_congested = thread_.get_scheduler().draw_stall(0.05);
     set_queued_bytes(is_congested ? kGiB : 0);
     if (is_congested) schedule_flush();
   }

@@ -17,6 +17,7 @@ class SimulatedLinks final : private log::ProtocolHandler {
   server::Link* find_link(const std::string& node_name);
   // Closes the connection to one node without telling it, so that its requests can still arrive.
   void abandon_random_connection();
+  void reset_remote_connections() { environment_.reset_remote_connections(); }
   void reset_random_connection() { environment_.reset_random_connection(); }
 
  private:

@@ -9,14 +9,15 @@ constexpr Duration kReplyTimeout = 20s;
 }  // namespace
 
 SlotConnection::SlotConnection(slot_check::SlotWorkload& workload, Thread& worker,
-                               Connector connect, std::string hash_tag, bool is_replica_reader,
-                               std::function<bool()> is_served)
+                               Connector connect, std::string hash_tag, slot_check::ClientKind kind,
+                               std::function<bool()> is_served, std::function<bool()> is_unaffected)
     : workload_(workload),
       worker_(worker),
       connect_(std::move(connect)),
       hash_tag_(std::move(hash_tag)),
-      is_replica_reader_(is_replica_reader),
-      is_served_(std::move(is_served)) {
+      kind_(kind),
+      is_served_(std::move(is_served)),
+      is_unaffected_(std::move(is_unaffected)) {
   reconnect();
   schedule_operation();
 }
@@ -26,11 +27,17 @@ void SlotConnection::reconnect() {
   connection_.reset();
   connection_ = connect_([this](resp::Reply reply) {
     progress_time_ = worker_.get_scheduler().get_time();
+    const bool has_failed = reply.is_error() && (reply.text.starts_with("UNCERTAIN") ||
+                                                 reply.text.starts_with("UNAVAILABLE"));
+    if (has_failed && is_unaffected_()) {
+      worker_.get_scheduler().report_violation("{} got {}", client_->describe_pending_request(),
+                                               reply.text);
+    }
     client_->handle_reply(std::move(reply));
   });
-  client_.emplace(
-      workload_, hash_tag_, is_replica_reader_,
-      [this](const slot_check::Command& command) { connection_->send_command(command); });
+  client_.emplace(workload_, hash_tag_, kind_, [this](const slot_check::Command& command) {
+    connection_->send_command(command);
+  });
 }
 
 void SlotConnection::schedule_operation() {

@@ -36,9 +36,11 @@ bool FakeEnvironment::request_blocking(BlockingRequest request) {
   return true;
 }
 
-std::optional<std::string> FakeEnvironment::check_script_command(const CommandSpec& spec,
-                                                                 Arguments arguments) {
-  return check_permissions(spec, arguments);
+std::optional<ScriptDenial> FakeEnvironment::check_script_command(const CommandSpec& spec,
+                                                                  Arguments arguments) {
+  if (std::optional<std::string> error = check_permissions(spec, arguments))
+    return ScriptDenial{ScriptDenial::Cause::kPermission, *std::move(error)};
+  return std::nullopt;
 }
 
 std::optional<std::string> FakeEnvironment::check_permissions(const CommandSpec& spec,

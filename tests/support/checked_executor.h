@@ -24,8 +24,8 @@ class FakeEnvironment : public Environment {
                               std::string_view key) override;
   bool request_blocking(BlockingRequest request) override;
   bool is_blocking_retry() const override { return is_retry; }
-  std::optional<std::string> check_script_command(const CommandSpec& spec,
-                                                  Arguments arguments) override;
+  std::optional<ScriptDenial> check_script_command(const CommandSpec& spec,
+                                                   Arguments arguments) override;
   std::optional<std::string> check_permissions(const CommandSpec& spec,
                                                Arguments arguments) override;
   bool is_memory_limit_reached() const override { return is_memory_full; }

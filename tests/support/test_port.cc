@@ -1,6 +1,10 @@
 #include "support/test_port.h"
 
+#include <deque>
+
 #include "base/check.h"
+#include "server/cross_shard/home_commands.h"
+#include "server/cross_shard/participant_commands.h"
 #include "server/executor/migration_commands.h"
 #include "server/executor/transaction_commands.h"
 
@@ -32,6 +36,17 @@ const commands::CommandTable& get_command_table() {
                      make_session_row<execute_readonly>("readonly", 1, commands::kNoScript, 0)};
     std::ranges::copy(get_transaction_commands(), std::back_inserter(rows));
     std::ranges::copy(get_migration_commands(), std::back_inserter(rows));
+    std::ranges::copy(cross_shard::get_home_commands(), std::back_inserter(rows));
+    std::ranges::copy(cross_shard::get_participant_commands(), std::back_inserter(rows));
+    // A connection accepts these copies of the internal commands.
+    static std::deque<std::string> names;
+    for (commands::CommandSpec row : std::vector(rows)) {
+      if (!row.name.starts_with("keelkv|")) continue;
+      row.name =
+          names.emplace_back(fmt::format("unchecked{}", row.name.substr(row.name.find('|'))));
+      row.flags &= ~commands::kNoAuth;
+      rows.push_back(row);
+    }
     return rows;
   }());
   return table;

@@ -51,7 +51,6 @@ class TestScheduler final : private RequestScheduler::Host {
   void schedule_slice() override;
   void schedule_wakeups() override { schedule_slice(); }
   void flush_links() override {}
-  void start_confirmation() override {}
 
   TestWorker& worker_;
   RequestScheduler scheduler_;
@@ -73,7 +72,8 @@ struct TestContext {
   TestScheduler scheduler;
 };
 
-// It has the data commands, the transaction commands, MIGRATION, PING, PUBLISH and READONLY.
+// It has the data commands, the transaction commands, the messages of transactions across shards,
+// MIGRATION, PING, PUBLISH and READONLY.
 class TestPort final : public TestContext, public PortExecutor {
  public:
   // The bytes of `site` must outlive the port.
@@ -93,6 +93,10 @@ class TestPort final : public TestContext, public PortExecutor {
   std::unique_ptr<RemoteReservation> open_log_reservation() override {
     return worker.open_log_reservation();
   }
+  EndpointStreams* find_endpoint_streams() override { return endpoint_streams; }
+
+  // Without them, the port finishes no transaction whose front has left.
+  EndpointStreams* endpoint_streams = nullptr;
 
  private:
   void schedule_deferred_work() override { schedule_deferred_work_at(read_clock()); }

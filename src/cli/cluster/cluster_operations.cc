@@ -267,6 +267,25 @@ class RecoveryRun {
     return names;
   }
 
+  // Names the shards that depend on records that the recovered logs lack.
+  std::string describe_lost_causes(const Json& status) const {
+    std::string text;
+    for (const Json& shard : status.at("shards")) {
+      for (const Json& cause :
+           shard.value("transactions", Json::object()).value("causes", Json::array())) {
+        const auto target = targets_.find(cause.at("shard").dump());
+        if (target == targets_.end() || !target->second.kept_lsn ||
+            cause.at("lsn").get<Lsn>() <= *target->second.kept_lsn)
+          continue;
+        text += fmt::format(
+            "Shard {} may have half of a transaction or slot move: it depends on LSN {} of shard "
+            "{}, which continues after LSN {}.\n",
+            shard.at("id").dump(), cause.at("lsn").dump(), target->first, *target->second.kept_lsn);
+      }
+    }
+    return text;
+  }
+
  private:
   static constexpr int kMaxSaveCount = 3;
 
@@ -275,7 +294,17 @@ class RecoveryRun {
     bool is_started = false;
     int save_count = 0;
     MonotonicTime retry_time;
+    std::optional<Lsn> kept_lsn;  // The forced election adopts the log up to here.
   };
+
+  static Lsn find_kept_lsn(const Json& log, const std::vector<std::string>& required_nodes) {
+    Lsn lsn = 0;
+    for (const Json& member : log.at("log_members")) {
+      if (std::ranges::count(required_nodes, member.at("node").get<std::string>()) > 0)
+        lsn = std::max({lsn, member.value("last_lsn", Lsn()), member.value("snapshot_lsn", Lsn())});
+    }
+    return std::max(lsn, log.value("commit_lsn", Lsn()));
+  }
 
   Status advance_target(const Json& status, const std::string& name, Target& target) {
     const bool is_saving =
@@ -285,8 +314,16 @@ class RecoveryRun {
     if (MonotonicClock::now() < target.retry_time) return {};
     std::vector<std::string> arguments = {"FORCE-RECOVER", name};
     arguments.insert(arguments.end(), target.required_nodes.begin(), target.required_nodes.end());
-    KEELKV_ASSIGN_OR_RETURN(const Json reply, client_.execute_command(arguments));
-    target.is_started = !reply.value("is_saving_replica", false);
+    const Result<Json> reply = client_.execute_command(arguments);
+    if (!reply) {
+      // The node refuses a shard that has elected a primary since `status`.
+      const Result<Json> later_status = client_.fetch_status();
+      target.is_started = later_status && !lacks_primary(*later_status, name);
+      return target.is_started ? Status() : std::unexpected(reply.error());
+    }
+    target.is_started = !reply->value("is_saving_replica", false);
+    if (target.is_started)
+      target.kept_lsn = find_kept_lsn(*find_log_status(status, name), target.required_nodes);
     ++target.save_count;
     target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
     return {};
@@ -740,11 +777,13 @@ Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
   KEELKV_RETURN_IF_ERROR(wait_until_done(std::bind_front(&RecoveryRun::advance, &run)));
   std::vector<std::string> names = run.list_shards(/*is_started=*/true);
   std::vector<std::string> corrupt_names;
+  std::string lost_causes;
   KEELKV_RETURN_IF_ERROR(wait_until_done(
       [&](const Json& status) {
         const auto is_corrupt = std::bind_front(has_only_corrupt_snapshot, std::cref(status));
         std::ranges::copy_if(names, std::back_inserter(corrupt_names), is_corrupt);
         std::erase_if(names, is_corrupt);
+        lost_causes = run.describe_lost_causes(status);
         return describe_pending(
             std::ranges::count_if(names, std::bind_front(lacks_primary, std::cref(status))),
             "shards have no primary; each needs two log members, and all that "
@@ -753,6 +792,7 @@ Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
       },
       kElectionTimeout));
   if (!names.empty()) print_text(fmt::format("Recovered shards: {}.\n", fmt::join(names, ", ")));
+  print_text(lost_causes);
   const std::vector<std::string> unsaved_names = run.list_shards(/*is_started=*/false);
   if (unsaved_names.empty()) {
     if (corrupt_names.empty()) return {};

@@ -85,6 +85,22 @@ std::string format_node_table(const Json& status) {
   return format_table(rows);
 }
 
+// A node of release 0.4 reports no transactions.
+std::string format_transactions(const Json& shards) {
+  const auto sum_counts = [&](const char* name) {
+    std::uint64_t total = 0;
+    for (const Json& shard : shards)
+      total += shard.value("transactions", Json::object()).value(name, std::uint64_t{0});
+    return total;
+  };
+  if (sum_counts("lock_count") + sum_counts("lock_wait_count") + sum_counts("conflict_count") == 0)
+    return {};
+  return fmt::format(
+      "Transactions across shards hold {} locks. The primaries have counted {} waits for a lock, "
+      "and {} conflicts that were retried.\n",
+      sum_counts("lock_count"), sum_counts("lock_wait_count"), sum_counts("conflict_count"));
+}
+
 std::string format_summary(const Json& status) {
   const Json& cluster = status.at("cluster");
   const Json& shards = status.at("shards");
@@ -107,6 +123,7 @@ std::string format_summary(const Json& status) {
             ? "its backup is running"
             : fmt::format("NO BACKUP for {:.0f} s", hold.at("idle_seconds").get<double>()));
   }
+  summary += format_transactions(shards);
   if (cluster.at("is_rebalancing")) summary += "Rebalancing is in progress.\n";
   if (cluster.at("is_initialized") &&
       cluster.value("version", 0) < cluster.value("newest_version", 0)) {

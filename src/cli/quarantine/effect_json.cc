@@ -6,7 +6,10 @@
 #include <algorithm>
 #include <boost/core/demangle.hpp>
 
-#include "store/effects.h"
+#include "backup/transaction_step.h"
+#include "base/protobuf.h"
+#include "server/cross_shard/home_messages.h"
+#include "shard/causes.h"
 
 namespace keelkv::cli {
 namespace {
@@ -39,6 +42,28 @@ Json describe_effect(const store::KeyedEffect& keyed, const AnyEffect& effect) {
   return json;
 }
 
+// A lock and a decision hold the changes of parts that are applied later, and may be the only copy.
+Status describe_transaction(const store::KeyedEffect& keyed, Json& json) {
+  using Kind = backup::TransactionStep::Kind;
+  if (const std::optional<shard::Cause> cause = shard::find_cause(keyed))
+    json["cause"] = {{"shard", cause->shard}, {"lsn", cause->lsn}};
+  const std::optional<backup::TransactionStep> step = backup::find_transaction_step(keyed);
+  if (!step) return {};
+  json["transaction"] = fmt::format("{:x}-{:x}", step->attempt.number, step->attempt.origin);
+  std::string effects;
+  if (step->kind == Kind::kLock) {
+    KEELKV_ASSIGN_OR_RETURN(auto lock, ProtobufCodec<store::LockRecord>::decode(step->value));
+    effects = std::move(lock.effects);
+  } else if (step->kind == Kind::kDecision) {
+    KEELKV_ASSIGN_OR_RETURN(const auto decision,
+                            ProtobufCodec<server::cross_shard::Decision>::decode(step->value));
+    for (const auto& part : decision.parts) effects += part.effects;
+  }
+  if (effects.empty()) return {};
+  KEELKV_ASSIGN_OR_RETURN(json["pending_effects"], describe_effects(effects));
+  return {};
+}
+
 }  // namespace
 
 Result<Json> describe_effects(std::string_view effects) {
@@ -47,6 +72,7 @@ Result<Json> describe_effects(std::string_view effects) {
   for (store::KeyedEffect keyed; reader.read_next(keyed);) {
     std::visit([&](const auto& effect) { json.push_back(describe_effect(keyed, effect)); },
                keyed.effect);
+    KEELKV_RETURN_IF_ERROR(describe_transaction(keyed, json.back()));
   }
   KEELKV_RETURN_IF_ERROR(reader.get_status());
   return json;

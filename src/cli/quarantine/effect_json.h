@@ -7,8 +7,8 @@
 
 namespace keelkv::cli {
 
-// Returns an array with one object for each effect in `effects`, as docs/operators/operations.md
-// describes.
+// Returns an array with one object for each effect in `effects`, as
+// docs/operators/forced-recovery.md describes.
 Result<nlohmann::ordered_json> describe_effects(std::string_view effects);
 
 }  // namespace keelkv::cli

@@ -9,12 +9,12 @@
 namespace keelkv::commands::scripting {
 namespace {
 
-constexpr std::string_view kMemoryLimitError =
-    "OOM command not allowed when used memory > 'maxmemory'.";
-
 // Returns `error`.
 std::string refuse_write(CommandContext& context, Outcome outcome, std::string_view error) {
-  if (outcome == Outcome::kOutOfSpace) context.transaction.mark_refused_write();
+  if (outcome == Outcome::kOutOfSpace) {
+    context.transaction.mark_refused_write();
+    context.environment.count_script_refusal();
+  }
   context.environment.record_refusal(outcome, error);
   return std::string(error);
 }
@@ -40,7 +40,7 @@ ScriptCall::ScriptCall(CommandContext& context, std::uint32_t flags, bool is_rea
                      "READONLY Can not run script with write flag on readonly replica"));
   }
   if ((flags & kAllowOom) == 0 && context.environment.is_memory_limit_reached()) {
-    throw CommandError(refuse_write(context, Outcome::kOutOfSpace, kMemoryLimitError));
+    throw CommandError(refuse_write(context, Outcome::kOutOfSpace, kOutOfMemoryError));
   }
 }
 
@@ -67,8 +67,7 @@ bool ScriptCall::is_record_too_large() const {
 std::optional<std::string> ScriptCall::find_refusal(const CommandSpec* spec, Arguments arguments) {
   Environment& environment = context_.environment;
   if (spec == nullptr) {
-    const std::string rejection = environment.get_command_table().describe_rejection(arguments);
-    return rejection.starts_with("ERR unknown")
+    return environment.get_command_table().find_named_command(arguments) == nullptr
                ? "ERR Unknown command called from script"
                : "ERR Wrong number of args calling command from script";
   }
@@ -76,8 +75,11 @@ std::optional<std::string> ScriptCall::find_refusal(const CommandSpec* spec, Arg
   if (is_read_only_ && spec->has_flag(kWrite | kMayWrite)) {
     return "ERR Write commands are not allowed from read-only scripts.";
   }
-  if (std::optional<std::string> error = environment.check_script_command(*spec, arguments))
-    return error;
+  if (std::optional<ScriptDenial> denial = environment.check_script_command(*spec, arguments)) {
+    has_used_non_local_key_ |= denial->cause == ScriptDenial::Cause::kNonLocalKey;
+    if (denial->cause == ScriptDenial::Cause::kPermission) environment.count_script_refusal();
+    return std::move(denial->error);
+  }
   if (spec->has_flag(kWrite) && context_.transaction.is_read_only()) {
     return refuse_write(context_, Outcome::kReadOnly,
                         "READONLY You can't write against a read only replica.");
@@ -88,7 +90,7 @@ std::optional<std::string> ScriptCall::find_refusal(const CommandSpec* spec, Arg
   }
   if (is_subject_to_memory_limit_ && spec->has_flag(kDenyOom) &&
       environment.is_memory_limit_reached()) {
-    return refuse_write(context_, Outcome::kOutOfSpace, kMemoryLimitError);
+    return refuse_write(context_, Outcome::kOutOfSpace, kOutOfMemoryError);
   }
   return std::nullopt;
 }

@@ -22,6 +22,7 @@ class ScriptCall {
 
   Environment& get_environment() const { return context_.environment; }
   bool is_record_too_large() const;
+  bool has_used_non_local_key() const { return has_used_non_local_key_; }
 
   // The protocol of the replies that the script receives.
   resp::Protocol protocol = resp::Protocol::kResp2;
@@ -34,6 +35,7 @@ class ScriptCall {
   bool is_read_only_;
   // A script that has started to write may finish.
   bool is_subject_to_memory_limit_;
+  bool has_used_non_local_key_ = false;
 };
 
 }  // namespace keelkv::commands::scripting

@@ -74,6 +74,18 @@ MonotonicTime ClientContext::reserve_append_time(MonotonicTime now) {
   return now;
 }
 
+bool ClientContext::try_start_append(ShardId shard_id) {
+  if (environment_.try_send_batch()) return true;
+  if (!std::ranges::count(deferred_shards_, shard_id)) deferred_shards_.push_back(shard_id);
+  return false;
+}
+
+void ClientContext::take_deferred_shards(std::vector<ShardId>& shard_ids) {
+  if (deferred_shards_.empty() || !environment_.try_send_batch()) return;
+  shard_ids.insert(shard_ids.end(), deferred_shards_.begin(), deferred_shards_.end());
+  deferred_shards_.clear();
+}
+
 void ClientContext::add_lease_claim(ConnectionId connection, const LeaseClaim& claim) {
   connections_.at(connection).unsent_claims.push_back(claim);
   has_unsent_claims_ = true;
@@ -101,24 +113,16 @@ ConfirmationChannel& ClientContext::get_confirmation_channel(ConnectionId connec
   return confirmation_channels_[connection];
 }
 
-bool ClientContext::send_confirmation_requests() {
-  bool has_sent = false;
-  for (auto& [connection, channel] : confirmation_channels_) {
-    if (!channel.has_unsent_request() || !is_connected(connection)) continue;
-    send_confirmation_request(connection, channel);
-    has_sent = true;
-  }
-  return has_sent;
-}
-
 MonotonicTime ClientContext::poll_confirmation_requests(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [connection, channel] : confirmation_channels_) {
     if (!channel.has_unsent_request() || !is_connected(connection)) continue;
     const MonotonicTime send_time = channel.get_next_send_time();
     // A request costs no system call if it shares a write with an append.
-    if (now >= send_time || environment_.get_queued_bytes(connection) > 0) {
+    if (environment_.get_queued_bytes(connection) > 0) {
       send_confirmation_request(connection, channel);
+    } else if (now >= send_time) {
+      if (environment_.try_send_batch()) send_confirmation_request(connection, channel);
     } else {
       deadline = std::min(deadline, send_time);
     }

@@ -48,6 +48,11 @@ class ClientContext {
   // `now`, and otherwise the time when it will.
   MonotonicTime reserve_append_time(MonotonicTime now);
 
+  // Returns whether the shard may seal an entry now. Otherwise take_deferred_shards() lists it.
+  bool try_start_append(ShardId shard_id);
+  // Appends the shards that may now seal their entries to `shard_ids`.
+  void take_deferred_shards(std::vector<ShardId>& shard_ids);
+
   // Collects the claims of all sessions into one LeaseRequest per connection.
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
   // Adds one request without claims for all sessions. Its result has the node's wall clock.
@@ -64,8 +69,6 @@ class ClientContext {
 
   // The result is valid for as long as the connection is acquired.
   ConfirmationChannel& get_confirmation_channel(ConnectionId connection);
-  // Sends all requested confirmation rounds, and returns whether there were any.
-  bool send_confirmation_requests();
   // Sends those that are due, and returns when the next one is.
   MonotonicTime poll_confirmation_requests(MonotonicTime now);
 
@@ -98,6 +101,7 @@ class ClientContext {
   MonotonicTime stopped_time_ = MonotonicTime::min();
   MonotonicTime last_append_time_;
   std::map<ConnectionId, ConfirmationChannel> confirmation_channels_;
+  std::vector<ShardId> deferred_shards_;
   ReadRound read_round_ = 1;
   bool has_unsent_claims_ = false;
   std::size_t lagging_feed_count_ = 0;

@@ -66,6 +66,12 @@ void EntryBuffer::release_unused_capacity() {
   if (bytes_.capacity() > std::max(kMaxIdleCapacityBytes, 4 * used_bytes)) bytes_.shrink_to_fit();
 }
 
+Lsn EntryBuffer::round_down_to_entry_end(Lsn lsn) const {
+  const auto next_boundary = std::ranges::upper_bound(
+      boundaries_, lsn, {}, [](const Boundary& other) { return other.position.lsn; });
+  return std::prev(next_boundary)->position.lsn;
+}
+
 std::deque<EntryBuffer::Boundary>::const_iterator EntryBuffer::find_boundary(Lsn lsn) const {
   const auto boundary = std::ranges::lower_bound(
       boundaries_, lsn, {}, [](const Boundary& other) { return other.position.lsn; });

@@ -19,6 +19,9 @@ class EntryBuffer {
   Lsn get_last_lsn() const { return get_sealed_end().lsn + open_record_count_; }
   Position get_position(Lsn lsn) const { return find_boundary(lsn)->position; }
 
+  // Returns the last end of an entry up to `lsn`, which may be any value from get_base() on.
+  Lsn round_down_to_entry_end(Lsn lsn) const;
+
   // Returns whether `position`, which may be any value, is the base or the end of a sealed entry.
   bool contains(Position position) const;
 

@@ -31,7 +31,6 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   }
 
   ReadRound get_read_round() const override { return context_.get_read_round(); }
-  bool send_confirmation_requests() override { return context_.send_confirmation_requests(); }
 
   void set_log_nodes(const std::vector<NodeAddress>& nodes) override {
     context_.set_log_nodes(nodes);
@@ -102,6 +101,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (now >= next_deadline_) schedule_due_sessions(now);
     const MonotonicTime task_deadline =
         std::min({poll_tasks(tasks_, now), poll_tasks(queries_, now)});
+    context_.take_deferred_shards(scheduled_shards_);
     poll_scheduled_sessions(now);
     context_.send_lease_claims();
     const MonotonicTime send_deadline = context_.poll_confirmation_requests(now);

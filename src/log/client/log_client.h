@@ -36,6 +36,8 @@ struct LogClientOptions {
   std::uint64_t max_retained_bytes = 8 * kMiB;
   // It must outlive the client. Without one, a session knows nothing of earlier sessions.
   WitnessStore* witness_store = nullptr;
+  // Replicas answer reads under the leader's promises. See docs/contributors/local-reads.md.
+  bool has_local_reads = false;
 };
 
 // Represents the outcome of LogClient::query_log_end.
@@ -61,10 +63,6 @@ class LogClient : public ProtocolHandler {
   // Precondition: this client has no other session for options.shard_id.
   virtual std::unique_ptr<LogSession> open_session(SessionOptions options,
                                                    SessionListener& listener) = 0;
-
-  // Sends the confirmation requests that would otherwise wait for poll(), so that their round trip
-  // overlaps with a long batch of commands. Returns whether it sent any.
-  virtual bool send_confirmation_requests() = 0;
 
   // Names every log node of the cluster. An election that depends on a damaged member asks them
   // whether the log has moved.

@@ -18,6 +18,10 @@
 
 namespace keelkv::log {
 
+class MemberClocks;
+
+inline constexpr Lsn kNoCommitLimit = UINT64_MAX;
+
 // A leader's statement to a gateway: the records up to `lsn` are durable in two sites, and will
 // commit, once the member with `incarnation` has acknowledged them in `epoch`.
 struct Offer {
@@ -208,6 +212,15 @@ class LogSession {
   // Confirms `round`, and keeps trying until that succeeds or leadership ends. This is cheap,
   // because the requests of all sessions in one iteration share their messages.
   virtual void request_confirmation(ReadRound round) = 0;
+
+  // Returns whether LogClientOptions::has_local_reads is set.
+  virtual bool has_local_reads() const { return false; }
+  // The leader commits no record above `lsn`, until the next call or the end of its leadership.
+  virtual void set_commit_limit(Lsn /*lsn*/) {}
+  // Returns for how long that limit alone has prevented the next commit.
+  virtual Duration get_commit_delay(MonotonicTime /*now*/) const { return {}; }
+  // Returns null if the session has no members.
+  virtual MemberClocks* find_member_clocks() { return nullptr; }
 
   // Every copy samples the wall clocks of the members periodically.
   virtual const ShardClock& get_clock() const = 0;

@@ -6,6 +6,12 @@
 #include "log/client/lease_keeper.h"
 
 namespace keelkv::log {
+namespace {
+
+// Each batch costs the worker three sends, and each log node an entry for each shard.
+constexpr Duration kBatchInterval = 300us;
+
+}  // namespace
 
 LeaseThread::LeaseThread(io::PeerContext context, LeaseDurationRange durations)
     : thread_([this, context = std::move(context), durations] {
@@ -20,7 +26,7 @@ LeaseThread::~LeaseThread() { loop_.stop(); }
 
 NetworkLogClient::NetworkLogClient(io::EventLoop& loop, io::PeerContext context,
                                    LogClientOptions options, LeaseTable& lease_table)
-    : environment_(loop, std::move(context)),
+    : environment_(loop, std::move(context), kBatchInterval),
       client_(LogClient::create(std::move(options), environment_, lease_table,
                                 generate_random_integer())),
       feed_deferrer_(loop.get_background_scheduler(), environment_, *client_) {

@@ -13,11 +13,24 @@ constexpr std::size_t kMaxUnsharedBytes = 2 * kMiB;
 
 }  // namespace
 
-PeerEnvironment::PeerEnvironment(io::EventLoop& loop, io::PeerContext context)
+PeerEnvironment::PeerEnvironment(io::EventLoop& loop, io::PeerContext context,
+                                 Duration batch_interval)
     : loop_(loop),
       context_(std::move(context)),
       poll_hook_(loop, [this] { poll_handler(); }),
-      poll_timer_(loop, [this] { request_poll(); }) {}
+      poll_timer_(loop, [this] { request_poll(); }),
+      batch_hook_(loop, batch_interval,
+                  [this] {
+                    may_send_batch_ = true;
+                    poll_handler();
+                    may_send_batch_ = false;
+                  }),
+      may_send_batch_(batch_interval == Duration::zero()) {}
+
+bool PeerEnvironment::try_send_batch() {
+  if (!may_send_batch_) batch_hook_.schedule();
+  return may_send_batch_;
+}
 
 void PeerEnvironment::set_handler(ProtocolHandler& handler) {
   handler_ = &handler;

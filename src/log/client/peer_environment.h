@@ -14,7 +14,8 @@ namespace keelkv::log {
 
 class PeerEnvironment final : public Environment {
  public:
-  PeerEnvironment(io::EventLoop& loop, io::PeerContext context);
+  // Unless `batch_interval` is zero, try_send_batch() succeeds only in an io::BatchHook.
+  PeerEnvironment(io::EventLoop& loop, io::PeerContext context, Duration batch_interval = {});
 
   // Must be called before the loop runs again. `handler` is not called during destruction.
   void set_handler(ProtocolHandler& handler);
@@ -30,6 +31,7 @@ class PeerEnvironment final : public Environment {
   void send(ConnectionId connection, std::string_view head, std::string_view payload) override;
   std::size_t get_queued_bytes(ConnectionId connection) const override;
   void request_poll() override { poll_hook_.schedule(); }
+  bool try_send_batch() override;
 
  private:
   // Exactly one of the two is set.
@@ -52,6 +54,8 @@ class PeerEnvironment final : public Environment {
   ConnectionId next_id_ = 1;
   io::IterationHook poll_hook_;
   io::Timer poll_timer_;
+  io::BatchHook batch_hook_;
+  bool may_send_batch_;
 };
 
 }  // namespace keelkv::log

@@ -122,6 +122,7 @@ void QuorumSession::update_sampled_connections() {
     const ConnectionId connection = peer != nullptr && peer->status ? peer->connection.get_id() : 0;
     if (std::exchange(sampled_connections_[index], connection) != connection)
       next_clock_sample_time_ = {};
+    member_clocks_.set_member(index, connection, connection == 0 ? nullptr : &*peer->status);
   }
 }
 
@@ -218,7 +219,18 @@ void QuorumSession::request_confirmation(ReadRound round) {
 // Reporting before the poll lets the replies leave ahead of the iteration's commands.
 void QuorumSession::handle_confirmation_result(MonotonicTime now) {
   report_confirmation(now);
+  member_clocks_.handle_result();
   request_poll();
+}
+
+void QuorumSession::set_commit_limit(Lsn lsn) {
+  if (!is_leader()) return;
+  get_replicator().set_commit_limit(lsn);
+  if (get_replicator().is_commit_limited()) request_poll();
+}
+
+Duration QuorumSession::get_commit_delay(MonotonicTime now) const {
+  return is_leader() ? get_replicator().get_commit_delay(now) : Duration();
 }
 
 Leadership* QuorumSession::find_leadership() const {

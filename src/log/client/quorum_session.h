@@ -12,6 +12,7 @@
 #include "log/client/force_request.h"
 #include "log/client/leadership.h"
 #include "log/client/log_session.h"
+#include "log/client/member_clocks.h"
 #include "log/client/member_tracker.h"
 
 namespace keelkv::log {
@@ -62,6 +63,10 @@ class QuorumSession final : public LogSession {
   ReadRound get_read_round() const override { return context_.get_read_round(); }
   ReadRound get_confirmed_round(MonotonicTime now) override;
   void request_confirmation(ReadRound round) override;
+  bool has_local_reads() const override { return context_.get_options().has_local_reads; }
+  void set_commit_limit(Lsn lsn) override;
+  Duration get_commit_delay(MonotonicTime now) const override;
+  MemberClocks* find_member_clocks() override { return &member_clocks_; }
   const ShardClock& get_clock() const override { return clock_; }
   void request_clock_samples() override;
   void release_leadership(std::string successor_name) override;
@@ -148,6 +153,10 @@ class QuorumSession final : public LogSession {
   void handle_read_result(ConnectionId connection, const ReadResult& result,
                           std::string_view entries);
   void handle_append_result(ConnectionId connection, const AppendResult& result);
+  void report_commit(const Replicator& replicator);
+  void begin_wait_for_read_promises(MonotonicTime now);
+  // Returns when to call it again.
+  MonotonicTime continue_wait_for_read_promises(MonotonicTime now);
   void continue_adoption(Adopter& adopter, MonotonicTime now);
   Replicator& create_adopted_entries(Adopter& adopter);
   void start_serving();
@@ -177,6 +186,10 @@ class QuorumSession final : public LogSession {
   ShardClock clock_{context_.get_options().machine_id};
   std::array<ConnectionId, kMemberCount> sampled_connections_{};
   MonotonicTime next_clock_sample_time_;
+  MemberClocks member_clocks_{context_, shard_id_};
+  Epoch read_promise_epoch_ = 0;  // This is the highest that a PrepareResult has reported.
+  // A new leader commits nothing until this has ended the read promises of its predecessors.
+  std::optional<PromiseTimeout> earlier_promise_timeout_;
   Position applied_;
   bool is_gateway_ = false;
   bool needs_acknowledgements_ = false;

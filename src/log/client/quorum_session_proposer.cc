@@ -29,11 +29,39 @@ MonotonicTime QuorumSession::poll_role(Adopter& adopter, MonotonicTime now) {
 
 MonotonicTime QuorumSession::poll_role(StartingLeader& leader, MonotonicTime now) {
   const MonotonicTime deadline = leader.leadership->poll(now, /*is_serving=*/false);
-  return check_leadership(*leader.leadership) ? deadline : now;
+  if (!check_leadership(*leader.leadership)) return now;
+  return earlier_promise_timeout_ ? std::min(deadline, continue_wait_for_read_promises(now))
+                                  : deadline;
+}
+
+// A predecessor has confirmed each of its promises before this election was won. A commit in a
+// later epoch shows that another leader has waited for them.
+void QuorumSession::begin_wait_for_read_promises(MonotonicTime now) {
+  earlier_promise_timeout_.reset();
+  const bool may_have_promises =
+      has_local_reads() || (read_promise_epoch_ != 0 && read_promise_epoch_ >= applied_.epoch &&
+                            !reach_injection_point("bug_ignore_reported_read_promises"));
+  if (!may_have_promises || reach_injection_point("bug_commit_during_earlier_promise")) return;
+  earlier_promise_timeout_.emplace(context_.get_read_round(), now);
+  member_clocks_.request_all_readings();
+}
+
+MonotonicTime QuorumSession::continue_wait_for_read_promises(MonotonicTime now) {
+  if (const auto next_time = earlier_promise_timeout_->poll(member_clocks_, now)) return *next_time;
+  earlier_promise_timeout_.reset();
+  Replicator& replicator = *find_replicator();
+  replicator.set_commit_limit(kNoCommitLimit);
+  if (replicator.advance_commit(now)) report_commit(replicator);
+  return now;
 }
 
 MonotonicTime QuorumSession::poll_role(Leader& leader, MonotonicTime now) {
   report_confirmation(now);
+  if (Replicator& replicator = get_replicator();
+      replicator.is_commit_limited() && replicator.advance_commit(now)) [[unlikely]] {
+    report_commit(replicator);
+    replicator.release_entries();
+  }
   const MonotonicTime deadline = leader.leadership->poll(now, /*is_serving=*/true);
   if (!check_leadership(*leader.leadership)) return now;
   if (!leader.handover) [[likely]]
@@ -75,6 +103,7 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
   }
   Candidate* candidate = std::get_if<Candidate>(&role_);
   if (candidate == nullptr) return;
+  read_promise_epoch_ = std::max(read_promise_epoch_, result.status.state.read_promise_epoch);
   candidate->candidacy->handle_prepare_result(connection, result);
   const Election& election = candidate->candidacy->get_election();
   if (const auto& non_member = election.get_conflicting_non_member())
@@ -90,6 +119,7 @@ void QuorumSession::handle_prepare_result(ConnectionId connection, const Prepare
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
   guard_.record_won_election(election);
   members_.get_detector().record_won_election(candidate->candidacy->get_start_time());
+  begin_wait_for_read_promises(now);
   auto leadership =
       std::make_unique<Leadership>(context_, shard_id_, members_, guard_, election, now);
   role_ =
@@ -118,6 +148,7 @@ void QuorumSession::continue_adoption(Adopter& adopter, MonotonicTime now) {
     return require_snapshot(true);
   }
   create_adopted_entries(adopter).adopt_history(election.get_adopted_history());
+  if (earlier_promise_timeout_) adopter.entries->await_read_promises(read_promise_epoch_);
   adopter.leadership->start_epoch(std::move(adopter.entries), now);
   role_ = StartingLeader{std::move(adopter.leadership)};
   if (reach_injection_point("bug_serve_before_epoch_commit")) start_serving();
@@ -170,18 +201,20 @@ void QuorumSession::handle_append_result(ConnectionId connection, const AppendRe
   Replicator* replicator = find_replicator();
   if (replicator == nullptr) return;
   const Lsn previous_offerable_lsn = replicator->get_offerable_lsn();
-  if (replicator->handle_append_result(connection, result, context_.get_environment().get_time())) {
-    if (is_leader()) [[likely]] {
-      set_applied(std::max(applied_, replicator->get_commit_position()));
-      listener_.handle_commit(applied_.lsn);
-    } else {
-      start_serving();
-    }
-  }
+  if (replicator->handle_append_result(connection, result, context_.get_environment().get_time()))
+    report_commit(*replicator);
   if (!is_leader()) return;
   replicator->release_entries();
   const Lsn offerable_lsn = replicator->get_offerable_lsn();
   if (offerable_lsn > previous_offerable_lsn) listener_.handle_offer_available(offerable_lsn);
+}
+
+void QuorumSession::report_commit(const Replicator& replicator) {
+  if (!is_leader()) [[unlikely]] {
+    return start_serving();
+  }
+  set_applied(std::max(applied_, replicator.get_commit_position()));
+  listener_.handle_commit(applied_.lsn);
 }
 
 void QuorumSession::start_serving() {

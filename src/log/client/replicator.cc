@@ -169,7 +169,7 @@ bool Replicator::handle_append_result(ConnectionId connection, const AppendResul
   });
   if (stream == streams_.end() || stream->incarnation != result.incarnation) return false;
   update_stream(*stream, result, now);
-  return advance_commit();
+  return advance_commit(now);
 }
 
 void Replicator::handle_connection_change(ConnectionId connection) {
@@ -191,7 +191,7 @@ void Replicator::apply_verifications() {
 MonotonicTime Replicator::poll(MonotonicTime now) {
   if (commit_.lsn == buffer_.get_sealed_end().lsn) progress_time_ = now;
   MonotonicTime deadline = MonotonicTime::max();
-  if (buffer_.get_open_entry_bytes() > 0) {
+  if (buffer_.get_open_entry_bytes() > 0 && context_.try_start_append(shard_id_)) {
     const MonotonicTime append_time = context_.reserve_append_time(now);
     if (append_time > now) {
       deadline = append_time;
@@ -307,17 +307,20 @@ bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
 }
 
 void Replicator::send_lead(Stream& stream, MonotonicTime now) {
-  const MessageBody lead = Lead{.epoch = epoch_,
-                                .proposer = proposer_,
-                                .leader_name = context_.get_options().node_name,
-                                .membership = membership_,
-                                .learner = is_learner(stream) ? stream.incarnation : 0,
-                                .base = buffer_.get_base(),
-                                .commit = std::max(commit_, snapshot_),
-                                .history = history_,
-                                .exclusion = exclusion_,
-                                .acknowledged_lsn = stream.acknowledged_lsn,
-                                .space_level = space_level_};
+  const MessageBody lead =
+      Lead{.epoch = epoch_,
+           .proposer = proposer_,
+           .leader_name = context_.get_options().node_name,
+           .membership = membership_,
+           .learner = is_learner(stream) ? stream.incarnation : 0,
+           .base = buffer_.get_base(),
+           .commit = std::max(commit_, snapshot_),
+           .history = history_,
+           .exclusion = exclusion_,
+           .acknowledged_lsn = stream.acknowledged_lsn,
+           .space_level = space_level_,
+           .read_promise_epoch =
+               context_.get_options().has_local_reads ? epoch_ : earlier_read_promise_epoch_};
   context_.send(stream.connection.get_id(), shard_id_, lead);
   if (stream.predecessor_connection) {
     context_.send(stream.predecessor_connection->get_id(), shard_id_, lead);
@@ -373,14 +376,19 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
   if (result.matched_lsn >= stream.catch_up_lsn) stream.deadline = now;
 }
 
-bool Replicator::advance_commit() {
+bool Replicator::advance_commit(MonotonicTime now) {
   std::array<Lsn, kMemberCount> durable_lsns{};
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     durable_lsns[index] = streams_[index].durable_lsn;
   }
   std::ranges::sort(durable_lsns, std::greater{});
-  const Lsn lsn =
-      durable_lsns[reach_injection_point("bug_commit_on_one_site") ? 0 : kQuorumSize - 1];
+  Lsn lsn = durable_lsns[reach_injection_point("bug_commit_on_one_site") ? 0 : kQuorumSize - 1];
+  if (lsn > std::max(commit_limit_, commit_.lsn)) [[unlikely]] {
+    lsn = buffer_.round_down_to_entry_end(std::max(commit_limit_, commit_.lsn));
+    if (!limited_since_ || lsn > commit_.lsn) limited_since_ = now;
+  } else {
+    limited_since_.reset();
+  }
   // Adopted entries commit only with the epoch record: until then a rival log can still win. That
   // record also makes a recovering member a voting one.
   if (lsn <= commit_.lsn || lsn < epoch_record_lsn_) return false;

@@ -78,6 +78,21 @@ class Replicator {
 
   // Returns whether the commit position has advanced.
   bool handle_append_result(ConnectionId connection, const AppendResult& result, MonotonicTime now);
+  // LogSession documents these two. A higher limit takes effect at the next advance_commit().
+  void set_commit_limit(Lsn lsn) { commit_limit_ = lsn; }
+  // Commits nothing until the next set_commit_limit(), because the leader of `epoch` may have made
+  // promises. The members learn of `epoch`, so that one with an empty disk can report it too.
+  void await_read_promises(Epoch epoch) {
+    commit_limit_ = 0;
+    earlier_read_promise_epoch_ = epoch;
+  }
+  Duration get_commit_delay(MonotonicTime now) const {
+    return limited_since_ ? now - *limited_since_ : Duration();
+  }
+  // Returns whether the limit has kept durable records from committing.
+  bool is_commit_limited() const { return limited_since_.has_value(); }
+  // Returns whether the commit position has advanced.
+  bool advance_commit(MonotonicTime now);
   void handle_connection_change(ConnectionId connection);
   // Starts the streams of members that have been verified, and stops those that no longer are.
   void apply_verifications();
@@ -131,7 +146,6 @@ class Replicator {
   void send_lead(Stream& stream, MonotonicTime now);
   void start_streaming(Stream& stream, Lsn lsn, MonotonicTime now);
   void update_stream(Stream& stream, const AppendResult& result, MonotonicTime now);
-  bool advance_commit();
 
   ClientContext& context_;
   ShardClock& clock_;
@@ -145,6 +159,9 @@ class Replicator {
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
   Lsn offered_lsn_ = 0;
+  Lsn commit_limit_ = kNoCommitLimit;
+  Epoch earlier_read_promise_epoch_ = 0;
+  std::optional<MonotonicTime> limited_since_;
   std::optional<std::size_t> local_index_;  // It selects the member in the leader's site.
   Membership membership_;
   std::optional<Exclusion> exclusion_;

@@ -61,6 +61,15 @@ std::optional<WitnessRecord> WitnessStore::find_record(ShardId shard_id) const {
   if (entry == entries_.end()) return std::nullopt;
   WitnessRecord record = entry->second.record;
   record.commit = entry->second.slot->load_commit();
+  for (WitnessedMember& member : record.members) {
+    SyncMark& mark = member.sync_mark;
+    for (const auto& [other_id, other_entry] : entries_) {
+      for (const WitnessedMember& other : other_entry.record.members) {
+        if (other.node_name == member.node_name && other.sync_mark.incarnation == mark.incarnation)
+          mark.synced_sequence = std::max(mark.synced_sequence, other.sync_mark.synced_sequence);
+      }
+    }
+  }
   return record;
 }
 

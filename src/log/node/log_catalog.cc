@@ -138,6 +138,8 @@ void LogCatalog::describe_holds(LogNodeStatus& status) const {
 bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
   if (storage_.get_statistics().is_space_low()) return false;
   const MonotonicTime now = MonotonicClock::now();
+  // A hold can arrive before this node has learned its cluster ID.
+  trim_holds_.release_other_clusters(storage_.get_cluster_id());
   // A running backup may not know yet that this node has been added.
   if (!has_awaited_holds_ && has_moved_here(shard)) {
     has_awaited_holds_ = true;

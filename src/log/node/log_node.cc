@@ -370,7 +370,8 @@ class LogNode final : private ProtocolHandler {
             {"/ready", [this](const auto& respond) { respond(check_readiness()); }},
             {"/metrics", [this](const auto& respond) {
                respond({.body = render_metrics({*storage_, *service_, executor_.get_sync_latency(),
-                                                resources_->counters, get_status()}),
+                                                resources_->counters, get_status(), node_.name,
+                                                node_.site}),
                         .content_type = std::string(io::kPrometheusContentType)});
              }}};
   }

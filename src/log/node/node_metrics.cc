@@ -1,5 +1,6 @@
 #include "log/node/node_metrics.h"
 
+#include "base/release.h"
 #include "io/prometheus.h"
 #include "io/tls.h"
 
@@ -104,6 +105,10 @@ void add_log_metrics(io::MetricSet& metrics, ShardId shard, const StoredLog& log
 
 std::string render_metrics(const MetricSources& sources) {
   io::MetricSet metrics;
+  metrics.add_gauge("keelkv_log_node_info", "Identity of this log node.", 1,
+                    {{"node", sources.node_name},
+                     {"site", sources.site},
+                     {"version", std::string(get_release())}});
   add_storage_metrics(metrics, sources);
   add_protocol_metrics(metrics, sources.service.get_counters());
   add_background_metrics(metrics, sources.counters);

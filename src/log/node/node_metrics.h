@@ -14,6 +14,8 @@ struct MetricSources {
   const Histogram& sync_latency;
   const BackgroundCounters& counters;
   const LogNodeStatus& status;
+  std::string node_name;
+  std::string site;
 };
 
 // Returns the node's metrics in the Prometheus text format. Runs on the event loop.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/injection.h"
+#include "log/protocol/membership.h"
 
 namespace keelkv::log {
 
@@ -23,6 +24,12 @@ Status TrimHolds::update_hold(const HoldTrimming& request, MonotonicTime now) {
 void TrimHolds::release_archive(std::uint64_t archive_id) {
   std::erase_if(holds_by_reader_,
                 [&](const auto& item) { return item.second.request.archive_id == archive_id; });
+}
+
+void TrimHolds::release_other_clusters(std::string_view cluster_id) {
+  std::erase_if(holds_by_reader_, [&](const auto& item) {
+    return are_different_clusters(item.second.request.cluster_id, cluster_id);
+  });
 }
 
 std::map<ShardId, Lsn> TrimHolds::list_required_snapshots(MonotonicTime now) const {

@@ -15,6 +15,8 @@ class TrimHolds {
   Status update_hold(const HoldTrimming& request, MonotonicTime now);
 
   void release_archive(std::uint64_t archive_id);
+  // Releases the holds that name another cluster than `cluster_id`.
+  void release_other_clusters(std::string_view cluster_id);
 
   // Holds every data shard for the readers whose holds a restart has lost.
   void record_restart(MonotonicTime now) { restart_deadline_ = now + kRestartTrimDelay; }

@@ -56,6 +56,7 @@ Acceptor::Acceptor(ShardId shard_id, const std::string& node_name, LeaseGrantor&
 Status Acceptor::load(MonotonicTime now) {
   log_ = storage_.find_log(shard_id_);
   KEELKV_ASSIGN_OR_RETURN(state_, decode_state(shard_id_, log_->get_state()));
+  if (reach_injection_point("bug_forget_read_promises_at_restart")) state_.read_promise_epoch = 0;
   if (storage_.is_damaged()) mark_damaged();
   commit_lsn_ = log_->get_commit_position().lsn;
   term_start_epoch_ = state_.promised_epoch;
@@ -210,6 +211,7 @@ bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
   leader_commit_lsn_ = std::max(leader_commit_lsn_, lead.commit.lsn);
   catch_up_lsn_ = std::max(catch_up_lsn_, lead.base.lsn);
   leader_space_level_ = lead.space_level;
+  record_read_promise_epoch(lead.read_promise_epoch);
   record_reported_commit(lead.commit);
   match_position(lead.base);
   match_position(lead.commit);
@@ -391,6 +393,14 @@ void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership
     state.exclusion = exclusion;
   }
   state.is_damaged |= log_ == nullptr;
+  write_state(state);
+}
+
+// A leader promises only after its first commit, so a majority has synced this by then.
+void Acceptor::record_read_promise_epoch(Epoch epoch) {
+  if (epoch <= state_.read_promise_epoch) return;
+  AcceptorState state = state_;
+  state.read_promise_epoch = epoch;
   write_state(state);
 }
 

@@ -78,6 +78,7 @@ class Acceptor {
   void discard_log(const Membership& leader_membership, const EpochHistory& leader_history);
   void record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
                       const std::optional<Exclusion>& exclusion, bool is_elected);
+  void record_read_promise_epoch(Epoch epoch);
   void extend_lease(MonotonicTime now);
   void skip_to_snapshot();
   void match_position(Position position);

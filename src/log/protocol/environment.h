@@ -38,6 +38,9 @@ class Environment {
 
   // Calls ProtocolHandler::poll() at the end of this event loop iteration.
   virtual void request_poll() = 0;
+  // Returns whether the running poll() may send appends and confirmation requests. Otherwise
+  // another poll() follows soon, which sends them together with later ones.
+  virtual bool try_send_batch() { return true; }
 };
 
 // Represents a state machine that an Environment drives on one thread.

@@ -48,6 +48,7 @@ struct AcceptorState {
   // This is the last epoch with that exclusion whose epoch record is known to have committed. It is
   // 0 once the node has promised an epoch with any other exclusion, or with none.
   Epoch exclusion_commit_epoch = 0;
+  Epoch read_promise_epoch = 0;  // This is the highest Lead::read_promise_epoch.
 
   bool operator==(const AcceptorState&) const = default;
 };
@@ -203,6 +204,9 @@ struct Lead {
   std::optional<Lsn> acknowledged_lsn;
   // The leader admits only the writes that this level allows, so a member up to it takes them all.
   SpaceLevel space_level = SpaceLevel::kAvailable;
+  // This is the latest epoch whose leader may let replicas answer reads, or 0. Unless a later epoch
+  // has a commit, a successor must wait for kReadPromiseDuration.
+  Epoch read_promise_epoch = 0;
 };
 
 // Represents the conditional append. Without a payload it only announces `commit_lsn`.

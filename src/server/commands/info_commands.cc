@@ -108,7 +108,8 @@ void add_client_fields(const InfoSource& source, InfoText& info) {
   info.add_field("connected_clients", ports.connection_count);
   info.add_field("maxclients", source.report.nodes.max_client_count);
   info.add_field("blocked_clients",
-                 ports.blocked_count + count_clients_blocked_elsewhere(source.port));
+                 ports.blocked_count + count_clients_blocked_elsewhere(source.port) -
+                     (source.port.is_endpoint() ? ports.secondary_blocked_count : 0));
   if (source.is_detailed) {
     info.add_field("total_blocking_keys", ports.blocking_key_count);
     info.add_field("total_blocking_keys_on_nokey", ports.group_blocking_key_count);

@@ -25,6 +25,7 @@ PortFigures measure_port(ClientPort& port, bool is_detailed) {
   };
   return {.connection_count = port.get_connections().size(),
           .blocked_count = blocked_commands.get_command_count() + port.count_paused_clients(),
+          .secondary_blocked_count = blocked_commands.get_secondary_count(),
           .tracker_count = port.get_tracking().get_tracker_count(),
           .subscriber_count = port.get_subscriptions().get_subscriber_count(),
           .accepted_connection_count = statistics.accepted_connection_count,

@@ -17,6 +17,7 @@ struct NodeContext;
 struct PortFigures {
   std::uint64_t connection_count = 0;
   std::uint64_t blocked_count = 0;
+  std::uint64_t secondary_blocked_count = 0;  // These clients are blocked on another shard too.
   std::uint64_t tracker_count = 0;
   std::uint64_t subscriber_count = 0;
   std::uint64_t accepted_connection_count = 0;

@@ -6,10 +6,11 @@
 
 namespace keelkv {
 
-KEELKV_MAP_STRUCT(server::PortFigures, PortFigures, connection_count, blocked_count, tracker_count,
-                  subscriber_count, accepted_connection_count, rejected_connection_count,
-                  command_count, commands_per_second, input_bytes, output_bytes, hit_count,
-                  miss_count, channel_count, pattern_count, shard_channel_count, tracked_item_count,
+KEELKV_MAP_STRUCT(server::PortFigures, PortFigures, connection_count, blocked_count,
+                  secondary_blocked_count, tracker_count, subscriber_count,
+                  accepted_connection_count, rejected_connection_count, command_count,
+                  commands_per_second, input_bytes, output_bytes, hit_count, miss_count,
+                  channel_count, pattern_count, shard_channel_count, tracked_item_count,
                   error_count, buffer_limit_disconnection_count, authentication_failure_count,
                   replayed_token_count, offloaded_request_count, stopped_request_count,
                   blocking_key_count, group_blocking_key_count, watched_key_count);

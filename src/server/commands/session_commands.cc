@@ -1,5 +1,7 @@
 #include "server/commands/session_commands.h"
 
+#include "server/cross_shard/home_commands.h"
+#include "server/cross_shard/participant_commands.h"
 #include "server/executor/migration_commands.h"
 
 namespace keelkv::server {
@@ -10,7 +12,8 @@ std::vector<CommandSpec> collect_session_commands() {
        {get_acl_commands(), get_administration_commands(), get_client_commands(),
         get_cluster_commands(), get_connection_commands(), get_diagnostic_commands(),
         get_info_commands(), get_migration_commands(), get_pubsub_commands(), get_slot_commands(),
-        get_tracking_commands(), get_transaction_commands()}) {
+        get_tracking_commands(), get_transaction_commands(), cross_shard::get_home_commands(),
+        cross_shard::get_participant_commands()}) {
     commands.insert(commands.end(), family.begin(), family.end());
   }
   return commands;

@@ -1,6 +1,9 @@
 #include "server/connection/balancing_policy.h"
 
 #include <algorithm>
+#include <numeric>
+
+#include "base/injection.h"
 
 namespace keelkv::server {
 namespace {
@@ -13,14 +16,26 @@ constexpr double kQuietDelaySeconds = 50e-6;
 // have the longer delay.
 constexpr double kMaxDelayRatioOfOwner = 0.3;
 constexpr double kMaxDelayRatioOfSpareWorker = 2;
-// An endpoint's replies wait for all workers, so the slowest decides (journal/endpoint-speed.md).
-constexpr double kMaxDelayRatioOfEndpoint = 0.7;
 // With fewer connections, the two extra hops cost more than parallel system calls gain.
 constexpr std::size_t kMinConnectionCount = 16;
 // One step moves at most this fraction of the connections.
 constexpr double kStepFraction = 0.125;
 // A step between two busy workers is this much smaller, which keeps the load from oscillating.
 constexpr double kSmallStepScale = 0.15;
+
+// Fewer requests per second take under a tenth of a worker, even without pipelining.
+constexpr double kMinMovingRequestRate = 4000;
+// A tick's delay has this weight in the average.
+constexpr double kDelaySampleWeight = 0.4;
+// A worker moves connections only above this delay, to one with at most this multiple of it.
+constexpr double kMinMovingDelaySeconds = 50e-6;
+constexpr double kMaxDelayRatioOfTarget = 0.75;
+// Draining delays a connection by one more round trip, so it needs a worker that is falling behind.
+constexpr double kMinDrainingDelaySeconds = 1e-3;
+constexpr double kMaxDelayRatioOfDraining = 0.5;
+// A step toward an idle worker moves this fraction of the connections.
+constexpr double kMoveFraction = 0.03;
+constexpr double kFastMoveFraction = 0.1;  // This applies to a worker that is falling behind.
 
 }  // namespace
 
@@ -33,14 +48,13 @@ BalancingStep plan_balancing_step(const WorkerLoad& load) {
   };
   const bool may_lend =
       own.delay_seconds >= kBusyDelaySeconds && connection_count >= kMinConnectionCount;
-  const double max_owner_ratio =
-      load.has_endpoint_clients ? kMaxDelayRatioOfEndpoint : kMaxDelayRatioOfOwner;
   BalancingStep step{.reclaim_counts = std::vector<std::size_t>(load.loops.size())};
   for (std::size_t index = 0; index < load.loops.size(); ++index) {
     if (index == load.worker_index) continue;
     const LoopLoad& other = load.loops[index];
     const double max_delay_seconds =
-        own.delay_seconds * (other.has_own_clients ? max_owner_ratio : kMaxDelayRatioOfSpareWorker);
+        own.delay_seconds *
+        (other.has_own_clients ? kMaxDelayRatioOfOwner : kMaxDelayRatioOfSpareWorker);
     const double utilization_difference =
         (own.utilization_percent - other.utilization_percent) / 100.0;
     if (own.delay_seconds < kQuietDelaySeconds) {
@@ -55,6 +69,34 @@ BalancingStep plan_balancing_step(const WorkerLoad& load) {
     }
   }
   return step;
+}
+
+bool is_worth_moving(double request_rate) {
+  return request_rate >= kMinMovingRequestRate ||
+         reach_injection_point("server_move_all_connections");
+}
+
+double update_average_delay(double average_seconds, double delay_seconds) {
+  return average_seconds + ((delay_seconds - average_seconds) * kDelaySampleWeight);
+}
+
+MoveStep plan_move_step(std::size_t worker_index, std::span<const double> delays_seconds,
+                        std::size_t connection_count) {
+  if (reach_injection_point("server_move_all_connections"))
+    return {connection_count, (worker_index + 1) % delays_seconds.size(), /*may_drain=*/true};
+  const double delay_seconds = delays_seconds[worker_index];
+  const double mean_seconds = std::reduce(delays_seconds.begin(), delays_seconds.end()) /
+                              static_cast<double>(delays_seconds.size());
+  if (delay_seconds < std::max(kMinMovingDelaySeconds, mean_seconds)) return {};
+  const auto target = std::ranges::min_element(delays_seconds);
+  const double ratio = *target / delay_seconds;
+  if (ratio > kMaxDelayRatioOfTarget) return {};
+  const bool is_behind =
+      delay_seconds >= kMinDrainingDelaySeconds && ratio <= kMaxDelayRatioOfDraining;
+  const double fraction = (is_behind ? kFastMoveFraction : kMoveFraction) * (1 - ratio);
+  return {.count = 1 + static_cast<std::size_t>(connection_count * fraction),
+          .target_index = static_cast<std::size_t>(target - delays_seconds.begin()),
+          .may_drain = is_behind};
 }
 
 }  // namespace keelkv::server

@@ -1,5 +1,6 @@
-// Decides when a worker lends sockets to another, and when it takes them back.
-// journal/saturated-shard.md has the measurements.
+// Decides when a worker lends sockets to another, when it takes them back, and when it moves the
+// connections of an endpoint. journal/saturated-shard.md and journal/connection-moves.md have the
+// measurements.
 #pragma once
 
 #include <cstddef>
@@ -23,7 +24,6 @@ struct WorkerLoad {
   // These are connections with recent output that are not lent.
   std::size_t active_local_count = 0;
   std::size_t lent_count = 0;
-  bool has_endpoint_clients = false;
 };
 
 struct BalancingStep {
@@ -33,5 +33,19 @@ struct BalancingStep {
 };
 
 BalancingStep plan_balancing_step(const WorkerLoad& load);
+
+struct MoveStep {
+  std::size_t count = 0;
+  std::size_t target_index = 0;
+  bool may_drain = false;  // If too few are idle, others pause their input until they are.
+};
+
+// Returns whether a worker with this many requests of endpoints per second can shed any load.
+bool is_worth_moving(double request_rate);
+// Adds one tick's delay to a moving average.
+double update_average_delay(double average_seconds, double delay_seconds);
+// `delays_seconds` has that average for each worker.
+MoveStep plan_move_step(std::size_t worker_index, std::span<const double> delays_seconds,
+                        std::size_t connection_count);
 
 }  // namespace keelkv::server

@@ -253,8 +253,11 @@ void ClientConnection::push_output(absl::FunctionRef<void()> write_output) {
 // --- Flow control ---
 
 void ClientConnection::update_flow_control(bool is_input_exhausted) {
-  // The socket then has so much of the output that only its progress lets the connection continue.
-  const bool is_output_stalled = socket_queued_bytes_ > 0 && is_output_full();
+  // Only the socket's progress then lets the connection continue: it has too much of the output, or
+  // a reply that a router has to acknowledge before the next write.
+  const bool is_output_stalled = socket_queued_bytes_ > 0 &&
+                                 (is_output_full() || (routed_session_ != nullptr &&
+                                                       routed_session_->waits_for_output_credit()));
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
   }
@@ -334,10 +337,18 @@ bool ClientConnection::waits_for_client() const {
 }
 
 void ClientConnection::refuse_input(std::size_t byte_count) {
-  if (has_pending_request() || channel_) return Session::refuse_input(byte_count);
+  // A router may have sent the request to another endpoint too.
+  const bool may_be_resent = routed_session_ != nullptr && !routed_session_->has_new_request();
+  // The memory of forwarded requests is freed only by their replies, or by a disconnection.
+  const bool needs_disconnection =
+      has_forwarded_request() && (channel_->has_blocking_request() ||
+                                  (find_large_request() == nullptr &&
+                                   get_input().get_size() <= channel_->get_buffered_bytes()));
+  if (has_pending_request() || may_be_resent || needs_disconnection)
+    return Session::refuse_input(byte_count);
   get_port_executor().get_context().memory_budget->record_refusal();
-  get_reply().write_error("OOM the request does not fit below 'maxmemory'; it was not executed");
-  close_after_replies();
+  close_with_error("OOM the request does not fit below 'maxmemory'; it was not executed");
+  if (routed_session_ != nullptr) routed_session_->record_answer();
 }
 
 void ClientConnection::free_empty_buffers() {

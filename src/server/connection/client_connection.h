@@ -113,6 +113,9 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   EndpointChannel* find_endpoint_channel() const { return endpoint_channel_; }
   PendingRequests& get_pending_requests() { return pending_requests_; }
   const PendingRequests& get_pending_requests() const { return pending_requests_; }
+  bool has_forwarded_blocking_request() const {
+    return channel_ && channel_->has_blocking_request();
+  }
   bool has_forwarded_request() const { return !pending_requests_.is_empty(); }
   bool is_blocked_on_primary() const { return channel_ && channel_->is_blocked(); }
   // See PublishGuard::record_failure().
@@ -135,6 +138,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   void handle_repeated_blocking() override;
   void finish_request(std::size_t reply_begin) override;
   void handle_wakeup() override;
+  bool copies_requests() const override { return channel_ != nullptr; }
   bool only_forwards() const override { return channel_ && channel_->only_forwards(); }
   bool waits_for_other_clients() const override;
   bool can_execute() const override {
@@ -151,6 +155,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   void receive_message(const Message& message, const std::string* pattern) override;
 
  private:
+  friend class ConnectionMover;
   friend class RoutedSession;
   friend class SessionRecorder;
 
@@ -195,6 +200,11 @@ class ClientConnection final : public Session, public Subscriber, private io::St
 
   // --- request_dispatch.cc ---
 
+  bool is_audited(const commands::CommandSpec& spec) const {
+    const CommandQueue* const queue = find_executed_queue(spec);
+    return queue == nullptr ? spec.is_audited : queue->has_audited_command;
+  }
+  [[gnu::cold]] void begin_audit(const ClientRequest& request);
   Dispatch dispatch_request(ClientRequest& request);
   // These checks return nothing if the request may go on.
   std::optional<Dispatch> check_client(const ClientRequest& request);
@@ -265,7 +275,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   PublishGuard publish_guard_;
   ResendGuard resend_guard_{*this};
   FanOutGuard fan_out_guard_{*this};
-  std::uint64_t prepared_request_offset_ = UINT64_MAX;  // See prepare_scripts().
+  std::uint64_t prepared_request_offset_ = UINT64_MAX;             // See prepare_scripts().
+  const commands::CommandSpec* last_migration_command_ = nullptr;  // See begin_audit().
   std::uint64_t transferred_bytes_ = 0;
   MonotonicTime last_transfer_time_ = MonotonicTime::min();
 };

@@ -1,5 +1,5 @@
 // This file has every way in which the server adapts to a client library. Each is explained in
-// docs/developers/clients.md.
+// docs/developers/pubsub.md or docs/developers/shard-addresses.md.
 #pragma once
 
 #include <array>

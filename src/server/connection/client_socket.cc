@@ -6,9 +6,17 @@ using EventType = ConnectionExchange::EventType;
 
 ClientSocket::ClientSocket(ConnectionExchange& exchange, std::uint64_t id,
                            io::FileDescriptor socket, io::StreamHandler& handler,
-                           const io::StreamOptions& options)
-    : exchange_(exchange), id_(id), handler_(handler) {
+                           const io::StreamOptions& options, bool may_lend)
+    : exchange_(exchange), id_(id), handler_(handler), may_lend_(may_lend) {
   stream_.emplace(exchange.loop_, std::move(socket), handler, options);
+}
+
+ClientSocket::ClientSocket(ConnectionExchange& exchange, std::uint64_t id,
+                           io::ReleasedStream stream, io::StreamHandler& handler)
+    : exchange_(exchange), id_(id), handler_(handler) {
+  // The socket has had output, which try_release_stream() must see.
+  total_output_bytes_ = stream.unsent_output.size() + 1;
+  stream_.emplace(exchange.loop_, std::move(stream), handler);
 }
 
 ClientSocket::~ClientSocket() {
@@ -41,20 +49,27 @@ bool ClientSocket::try_release_stream(std::move_only_function<void(io::ReleasedS
   return true;
 }
 
+bool ClientSocket::try_offer_stream(StreamTaker take_stream) {
+  if (!can_release_stream()) return false;
+  state_ = State::kReleasing;
+  stream_->release([this, take_stream = std::move(take_stream)](io::ReleasedStream stream) mutable {
+    if (needs_local_socket() || !take_stream(stream)) adopt_socket(std::move(stream));
+  });
+  return true;
+}
+
 // While the socket is in transit, adopt_socket() applies the requests later.
 void ClientSocket::apply_requests() {
   if (state_ == State::kLent) reclaim_socket();
   if (state_ != State::kLocal) return;
-  is_input_paused_ ? stream_->pause_input() : stream_->resume_input();
+  is_input_paused_ || is_input_held_ ? stream_->pause_input() : stream_->resume_input();
   if (std::exchange(needs_drain_, false)) stream_->request_drain_notification();
   if (needs_close_) stream_->close_after_flush();
 }
 
 void ClientSocket::report_activity() {
   activity_period_ = exchange_.get_activity_period();
-  if (state_ != State::kLocal || needs_local_socket() || get_queued_bytes() > kMaxLentOutputBytes) {
-    return;
-  }
+  if (!may_lend_ || !can_release_stream()) return;
   const std::optional<std::size_t> io_worker_index = exchange_.count_active_connection();
   if (!io_worker_index) return;
   io_worker_index_ = *io_worker_index;

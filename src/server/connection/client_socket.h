@@ -22,7 +22,10 @@ class ClientSocket final : public ClientTransport {
 
   // `id` is unique in the process. `handler` must consume all the input that it is given.
   ClientSocket(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
-               io::StreamHandler& handler, const io::StreamOptions& options);
+               io::StreamHandler& handler, const io::StreamOptions& options, bool may_lend);
+  // Continues with the socket of a connection that has moved here. It is never lent.
+  ClientSocket(ConnectionExchange& exchange, std::uint64_t id, io::ReleasedStream stream,
+               io::StreamHandler& handler);
   ClientSocket(const ClientSocket&) = delete;
   ClientSocket& operator=(const ClientSocket&) = delete;
   ~ClientSocket() override;
@@ -71,6 +74,11 @@ class ClientSocket final : public ClientTransport {
     return std::make_unique<InputMemoryWait>(exchange_.loop_, budget, std::move(retry));
   }
   bool try_release_stream(std::move_only_function<void(io::ReleasedStream)> callback) override;
+  bool try_offer_stream(StreamTaker take_stream) override;
+  bool try_hold_input(bool is_held) override {
+    if (std::exchange(is_input_held_, is_held) != is_held) apply_requests();
+    return true;
+  }
 
  private:
   friend class ConnectionExchange;
@@ -78,6 +86,10 @@ class ClientSocket final : public ClientTransport {
   enum class State : std::uint8_t { kLocal, kReleasing, kLent, kReturning };
 
   bool needs_local_socket() const { return is_input_paused_ || needs_drain_ || needs_close_; }
+  bool can_release_stream() const {
+    return state_ == State::kLocal && !needs_local_socket() &&
+           get_queued_bytes() <= kMaxLentOutputBytes;
+  }
   void apply_requests();
   void report_activity();
   void lend_socket(io::ReleasedStream released);
@@ -92,7 +104,9 @@ class ClientSocket final : public ClientTransport {
   io::StreamHandler& handler_;
   std::optional<io::Stream> stream_;  // It is present in kLocal and kReleasing.
   State state_ = State::kLocal;
+  const bool may_lend_ = false;
   bool is_input_paused_ = false;
+  bool is_input_held_ = false;
   bool needs_drain_ = false;
   bool needs_close_ = false;
   std::uint32_t activity_period_ = 0;

@@ -41,6 +41,12 @@ class ClientTransport {
   virtual bool try_release_stream(std::move_only_function<void(io::ReleasedStream)> /*callback*/) {
     return false;
   }
+  // Offers the socket to `take_stream` soon, and continues to serve it if that returns false.
+  // Otherwise that has destroyed the transport. Returns false if no offer will follow.
+  using StreamTaker = std::move_only_function<bool(io::ReleasedStream&)>;
+  virtual bool try_offer_stream(StreamTaker /*take_stream*/) { return false; }
+  // Pauses the input, whatever set_input_paused() says. Returns false if there is no socket.
+  virtual bool try_hold_input(bool /*is_held*/) { return false; }
 };
 
 }  // namespace keelkv::server

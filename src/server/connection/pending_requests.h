@@ -36,6 +36,8 @@ class PendingRequests {
 
   bool is_empty() const { return entries_.empty(); }
   std::size_t get_request_count() const { return entries_.size(); }
+  // Returns the number of requests that have ended.
+  std::uint64_t get_completed_count() const { return first_number_ - 1; }
   std::size_t get_buffered_bytes() const { return local_replies_.size(); }
   void free_empty_buffers();
 

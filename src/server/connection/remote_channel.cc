@@ -1,5 +1,6 @@
 #include "server/connection/remote_channel.h"
 
+#include "resp/reply_parser.h"
 #include "server/connection/client_connection.h"
 #include "server/connection/split_block.h"
 #include "server/forwarding/blocking_timeout.h"
@@ -43,7 +44,7 @@ bool RemoteChannel::accepts_block() const {
          std::ranges::none_of(std::span(queue->commands).subspan(1), is_token);
 }
 
-bool RemoteChannel::check_split_block(const CommandQueue& queue) {
+bool RemoteChannel::check_block(const CommandQueue& queue) {
   const std::optional<std::string> error =
       check_block_permissions(client_.get_executor().get_environment(), queue.commands);
   if (error) client_.write_failure(make_rejection(*error));
@@ -72,11 +73,11 @@ bool RemoteChannel::has_tracked_script(const CommandQueue& queue) const {
          });
 }
 
-void RemoteChannel::record_watch(commands::Arguments arguments) {
-  for (const std::string_view key :
-       arguments.subspan(1, std::min(arguments.size() - 1, kMaxRecordedWatchCount))) {
+commands::Arguments RemoteChannel::record_watch(commands::Arguments arguments) {
+  const std::size_t key_count = std::min(arguments.size() - 1, kMaxRecordedWatchCount);
+  for (const std::string_view key : arguments.subspan(1, key_count))
     client_.get_watches().add_key(key, /*key_exists=*/false);
-  }
+  return arguments.subspan(1 + key_count);
 }
 
 void RemoteChannel::start_blocking_timeout() {
@@ -106,14 +107,25 @@ std::optional<std::string> RemoteChannel::deduct_elapsed_time(std::string_view c
 std::string RemoteChannel::make_probed_pop_reply(std::string_view probe_reply) const {
   std::string reply;
   resp::ReplyWriter writer(reply, client_.get_reply().get_protocol());
-  probe_reply == ":0\r\n" ? writer.write_null_array() : writer.write_error(kInterruptedPopError);
+  resp::ReplyToken key_count;
+  std::ignore = resp::parse_reply_token(probe_reply, key_count);
+  key_count.type == resp::ReplyType::kInteger&& key_count.integer == 0
+      ? writer.write_null_array()
+      : writer.write_error(kInterruptedPopError);
   return reply;
 }
 
-bool RemoteChannel::try_reserve_reply(std::string& buffer, std::size_t byte_count) const {
-  MemoryBudget* const budget = client_.get_port_executor().get_context().memory_budget;
+MemoryBudget* RemoteChannel::get_memory_budget() const {
+  return client_.get_port_executor().get_context().memory_budget;
+}
+
+bool try_reserve_reply(MemoryBudget* budget, std::string& buffer, std::size_t part_bytes,
+                       std::uint64_t following_bytes, bool may_write) {
+  if (following_bytes > kMaxAnnouncedReplyBytes) return false;
+  const std::size_t byte_count = part_bytes + following_bytes;
   if (budget == nullptr || byte_count <= kReplyWindowBytes) return true;
-  if (std::cmp_greater(byte_count, budget->get_available_bytes(MemoryUse::kWrite))) {
+  const MemoryUse use = may_write ? MemoryUse::kOutput : MemoryUse::kWrite;
+  if (std::cmp_greater(byte_count, budget->get_available_bytes(use))) {
     budget->record_refusal();
     return false;
   }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/memory_budget.h"
 #include "base/types.h"
 #include "server/executor/command_queue.h"
 #include "server/executor/failure.h"
@@ -15,6 +16,16 @@
 namespace keelkv::server {
 
 class ClientConnection;
+
+inline constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
+inline constexpr std::string_view kReplyTooLargeError =
+    "-OOM the reply would exceed 'maxmemory'; nothing was changed\r\n";
+
+// Precedes the first part of a reply, which has `part_bytes` and will be appended to `buffer`.
+// Returns false if `budget`, which may be null, has no room for the whole reply. That of a write
+// cannot be requested again, so it has a larger margin.
+bool try_reserve_reply(MemoryBudget* budget, std::string& buffer, std::size_t part_bytes,
+                       std::uint64_t following_bytes, bool may_write = false);
 
 // Keeps each request that it takes until it has passed the reply to the connection's
 // PendingRequests, in the order of the requests.
@@ -65,10 +76,6 @@ class RemoteChannel : public ShardChannel {
   MonotonicTime get_timeout_start_time() const { return timeout_start_time_; }
 
  protected:
-  static constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
-  static constexpr std::string_view kReplyTooLargeError =
-      "-OOM the reply would exceed 'maxmemory'; nothing was changed\r\n";
-
   static bool is_forwarded(const commands::CommandSpec& spec) {
     return spec.handler != nullptr || spec.has_flag(kHasToken);
   }
@@ -84,13 +91,14 @@ class RemoteChannel : public ShardChannel {
   }
   // Returns whether the EXEC of the open block belongs on a primary.
   bool accepts_block() const;
-  // Returns false after writing the refusal of a SplitBlock that the user may not execute.
-  bool check_split_block(const CommandQueue& queue);
+  // Returns false after writing the refusal of a block that the user may not execute.
+  bool check_block(const CommandQueue& queue);
   // Returns whether the primary must report the keys that the command or block reads.
   bool is_tracked_script(const commands::CommandSpec& spec) const;
   bool has_tracked_script(const CommandQueue& queue) const;
-  // The connection's own record of a WATCH only shows that one is in effect.
-  void record_watch(commands::Arguments arguments);
+  // The connection's own record of a WATCH only shows that one is in effect. Returns the keys that
+  // it omits.
+  commands::Arguments record_watch(commands::Arguments arguments);
 
   // The oldest blocking command starts to use its timeout.
   void start_blocking_timeout();
@@ -101,9 +109,7 @@ class RemoteChannel : public ShardChannel {
   Duration get_blocking_duration() const;
   // Returns the reply of a pop whose probe has got `probe_reply`.
   std::string make_probed_pop_reply(std::string_view probe_reply) const;
-  // Precedes the first part of a reply of `byte_count`, which will be appended to `buffer`. Returns
-  // false if the memory has no room for it.
-  bool try_reserve_reply(std::string& buffer, std::size_t byte_count) const;
+  MemoryBudget* get_memory_budget() const;
 
   ClientConnection& client_;
 

@@ -1,4 +1,5 @@
 // The path of one request through a ClientConnection: its checks, its channel and its reply.
+#include "commands/argument_parsing.h"
 #include "commands/slot_scope.h"
 #include "server/connection/client_connection.h"
 #include "server/endpoint/endpoint_channel.h"
@@ -42,6 +43,9 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
     fan_out_guard_.begin_request();
     if (request.spec != nullptr && request.spec->has_flag(commands::kBlocking) && !channel_)
       resend_guard_.begin_blocking_command(request);
+    if (request.spec != nullptr && is_audited(*request.spec)) [[unlikely]] {
+      begin_audit(request);
+    }
   }
   is_awaiting_lease_ = false;
   const std::size_t reply_begin = begin_attempt(request.spec, now);
@@ -54,6 +58,29 @@ bool ClientConnection::execute_request(ClientRequest& request, MonotonicTime& no
     return false;
   if (dispatch == Dispatch::kForwarded) channel_->start_request(request, now);
   return true;
+}
+
+// Only the connection with the client's socket logs, so a forwarded request is logged once.
+void ClientConnection::begin_audit(const ClientRequest& request) {
+  AuditRecord& record = get_audit_record();
+  if (routed_session_ != nullptr &&
+      (routed_session_->is_resend() || !routed_session_->is_restored()))
+    record.mark_as_resend();
+  if (const CommandQueue* const queue = find_executed_queue(*request.spec)) {
+    for (const QueuedCommand& command : queue->commands) {
+      if (command.spec->is_audited)
+        record.add_command(*command.spec, command.arguments.get(), "multi");
+    }
+    return;
+  }
+  const CommandSpec& spec = *request.spec;
+  // Without its argument RESET, ACL LOG is a query.
+  if (spec.name == "acl|log" && !commands::is_keyword(request.arguments.back(), "reset")) return;
+  record.add_command(spec, request.arguments);
+  // Another error can precede the check of the permissions.
+  if (get_user() != nullptr && !get_user()->may_run(spec)) record.mark_as_unauthorized();
+  // A restore or an import sends these for each slot.
+  if (spec.name.starts_with("migration|")) record.skip_if_repeated(&last_migration_command_);
 }
 
 [[gnu::always_inline]] inline Dispatch ClientConnection::dispatch_request(ClientRequest& request) {
@@ -143,10 +170,7 @@ std::optional<std::string> ClientConnection::check_write_requirements(const Comm
     ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
   if (!locate_request(request)) [[unlikely]] {
-    if (endpoint_channel_ == nullptr ||
-        (!endpoint_channel_->has_single_shard() && !spec.has_flag(commands::kChannelKeys))) {
-      return refuse_request(make_rejection(kCrossSlotError));
-    }
+    if (endpoint_channel_ == nullptr) return refuse_request(make_rejection(kCrossSlotError));
     request.has_several_slots = true;
   }
   if (request.slot) {
@@ -307,6 +331,7 @@ bool ClientConnection::try_reroute_request(shard::Admission /*admission*/) {
 // --- The reply ---
 
 void ClientConnection::finish_request(std::size_t reply_begin) {
+  finish_audit(reply_begin);
   end_execution();
   const std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure();
   if (failure || get_reply().has_error_at(reply_begin)) [[unlikely]] {

@@ -18,21 +18,14 @@ std::size_t count_slots(const SlotRanges& ranges) {
   return slot_count;
 }
 
-Failure make_command_failure(std::string_view error) {
-  if (error.starts_with("OOM ")) return {Outcome::kOutOfSpace, std::string(error)};
-  if (error.starts_with("MIGRATING ")) return {Outcome::kMigrating, std::string(error)};
-  if (error.starts_with("CLUSTERDOWN ")) return {Outcome::kUnavailable, std::string(error)};
-  return make_rejection(error);
-}
-
 ShardPart decode_part(const Failure* failure, std::string_view bytes) {
   if (failure != nullptr) return {.failure = *failure};
   Result<commands::ScopedReply> scoped = commands::decode_scoped_reply(bytes);
-  if (!scoped) return {.failure = make_command_failure(scoped.error().message)};
+  if (!scoped) return {.failure = make_rejection(scoped.error().message)};
   ShardPart part{.scope = std::move(scoped->scope), .reply = scoped->reply};
   if (resp::ReplyToken error; part.reply.starts_with('-')) {
     resp::parse_reply_token(part.reply, error);
-    part.failure = make_command_failure(error.text);
+    part.failure = make_rejection(error.text);
   }
   return part;
 }
@@ -80,7 +73,7 @@ class CoverRun : public std::enable_shared_from_this<CoverRun> {
     try {
       cover_.handle_part(part);
     } catch (const commands::CommandError& error) {
-      record_failure(make_command_failure(error.what()));
+      record_failure(make_rejection(error.what()));
     }
     advance();
   }

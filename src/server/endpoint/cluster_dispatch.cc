@@ -14,7 +14,6 @@ namespace {
 
 using commands::Arguments;
 using commands::CommandSpec;
-using ShaList = absl::InlinedVector<std::string_view, 4>;
 
 // This is the index of the SHA behind IDEMPOTENT with all its options.
 constexpr std::size_t kMaxShaIndex = 9;
@@ -112,6 +111,31 @@ bool is_repeatable(const CommandSpec& spec, const CommandScope& scope) {
 
 }  // namespace
 
+ShaList list_shas(const CommandQueue& queue) {
+  ShaList shas;
+  for (const QueuedCommand& command : queue.commands)
+    add_shas(*command.spec, command.arguments.get(), shas);
+  return shas;
+}
+
+bool remove_known_scripts(PortExecutor& port, Slot slot, ShaList& shas) {
+  const control::ShardRoute* const route = port.get_topology().find_slot_owner(slot);
+  const auto is_known = [&](std::string_view sha) {
+    return route == nullptr || port.get_known_scripts().contains(route->id, sha);
+  };
+  shas.erase(std::ranges::remove_if(shas, is_known).begin(), shas.end());
+  if (shas.empty()) return false;
+  std::ranges::sort(shas);
+  shas.erase(std::ranges::unique(shas).begin(), shas.end());
+  return true;
+}
+
+std::function<void(std::string_view)> make_script_recorder(PortExecutor& port, Slot slot) {
+  return [&port, id = port.get_topology().find_slot_owner(slot)->id](std::string_view sha) {
+    port.get_known_scripts().add(id, sha);
+  };
+}
+
 void forget_scripts(PortExecutor& port, Slot slot, std::string_view request) {
   const control::ShardRoute* const route = port.get_topology().find_slot_owner(slot);
   resp::ReplyToken word;
@@ -135,8 +159,10 @@ std::optional<Dispatch> ClientConnection::dispatch_cluster_command(ClientRequest
   using enum CommandScope::Kind;
   const CommandSpec& spec = *request.spec;
   const bool is_queued = find_command_queue() != nullptr && !spec.has_flag(kNotQueued);
-  if (spec.has_keys() || spec.has_flag(kExecutesQueue))
+  if (spec.has_keys() || spec.has_flag(kExecutesQueue)) {
+    request.has_several_slots |= endpoint_channel_->runs_spanning_script(request);
     return is_queued ? std::nullopt : prepare_scripts(request);
+  }
   const CommandScope* const scope = find_command_scope(spec);
   if (scope == nullptr || scope->kind == kConnection) return std::nullopt;
   if (scope->kind == kOneSlot) {
@@ -170,30 +196,22 @@ std::optional<Dispatch> ClientConnection::prepare_scripts(const ClientRequest& r
   ShaList shas;
   std::optional<Slot> keys_slot = request.slot;
   if (const CommandQueue* queue = find_executed_queue(*request.spec)) {
-    for (const QueuedCommand& command : queue->commands)
-      add_shas(*command.spec, command.arguments.get(), shas);
+    // A TransactionCall copies the scripts to the home that it chooses.
+    if (!queue->has_several_slots) shas = list_shas(*queue);
     keys_slot = queue->slot ? queue->slot : endpoint_channel_->find_watched_slot();
-  } else {
+  } else if (!request.has_several_slots) {
     add_shas(*request.spec, request.arguments, shas);
   }
   if (shas.empty() || endpoint_channel_->has_single_shard()) return std::nullopt;
   const Slot slot = keys_slot.value_or(0);
-  const control::ShardRoute* const route = get_port_executor().get_topology().find_slot_owner(slot);
-  if (route == nullptr) return std::nullopt;
-  KnownScripts& known_scripts = get_port_executor().get_known_scripts();
-  const auto is_known = [&](std::string_view sha) {
-    return known_scripts.contains(route->id, sha);
-  };
-  shas.erase(std::ranges::remove_if(shas, is_known).begin(), shas.end());
-  if (shas.empty() || prepared_request_offset_ == get_request_offset()) return std::nullopt;
+  if (!remove_known_scripts(get_port_executor(), slot, shas) ||
+      prepared_request_offset_ == get_request_offset())
+    return std::nullopt;
   if (has_forwarded_request()) return postpone_request();
 
   prepared_request_offset_ = get_request_offset();
-  std::ranges::sort(shas);
-  shas.erase(std::ranges::unique(shas).begin(), shas.end());
-  copy_scripts(
-      std::make_shared<PreparationCall>(*this, shas), slot,
-      [&known_scripts, id = route->id](std::string_view sha) { known_scripts.add(id, sha); });
+  copy_scripts(std::make_shared<PreparationCall>(*this, shas), slot,
+               make_script_recorder(get_port_executor(), slot));
   enter_state(RequestState::kAuthorizing);
   return Dispatch::kWaiting;
 }

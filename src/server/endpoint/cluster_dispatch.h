@@ -4,6 +4,16 @@
 
 namespace keelkv::server {
 
+using ShaList = absl::InlinedVector<std::string_view, 4>;
+
+// Returns the SHAs of the scripts that the commands need.
+ShaList list_shas(const CommandQueue& queue);
+// Leaves those of `shas` that the shard of `slot` may lack, each once. Returns whether there is
+// one.
+bool remove_known_scripts(PortExecutor& port, Slot slot, ShaList& shas);
+// Returns the handler for copy_scripts(). Precondition: remove_known_scripts() has returned true.
+std::function<void(std::string_view sha)> make_script_recorder(PortExecutor& port, Slot slot);
+
 // The shard of `slot` has answered `request` with NOSCRIPT, so the next one must look for its
 // script.
 void forget_scripts(PortExecutor& port, Slot slot, std::string_view request);

@@ -60,7 +60,16 @@ constexpr CommandScope kScopes[] = {
     {"pubsub", kAllNodes},
     {"slowlog", kAllNodes},
 
+    {"keelkv|prepare", kInternal},
+    {"keelkv|read", kInternal},
     {"keelkv|read-slots", kInternal},
+    {"keelkv|release", kInternal},
+    {"keelkv|await", kInternal},
+    {"keelkv|execute", kInternal},
+    {"keelkv|execute-read", kInternal},
+    {"keelkv|resolve", kInternal},
+    {"keelkv|forget", kInternal},
+    {"keelkv|validate", kInternal},
     {"keelkv|write-slots", kInternal},
 
     {"acl"},

@@ -4,6 +4,8 @@
 #include "base/injection.h"
 #include "io/endpoint.h"
 #include "server/connection/client_connection.h"
+#include "server/cross_shard/blocking_call.h"
+#include "server/cross_shard/transaction_request.h"
 #include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/unresolved_read.h"
 
@@ -13,8 +15,6 @@ using commands::CommandSpec;
 
 namespace {
 
-// A resend with these bytes gets the stored reply if there is one, and has no effect otherwise.
-constexpr std::string_view kEmptyRequest = "*1\r\n$4\r\nPING\r\n";
 // An XREAD with `$` that reaches a primary within this time is as late as the network can make it.
 constexpr Duration kMaxUnresolvedDelay = 50ms;
 
@@ -31,6 +31,13 @@ EndpointChannel::EndpointChannel(EndpointStreams& streams, ClientConnection& cli
 
 EndpointChannel::~EndpointChannel() {
   std::set<ShardStream*> used_streams(withholding_streams_.begin(), withholding_streams_.end());
+  for (const auto& [sequence, details] : details_) {
+    if (details.returning_stream != nullptr) used_streams.insert(details.returning_stream);
+  }
+  details_.clear();  // The calls use the context.
+  if (watched_streams_) {
+    for (ShardStream* stream : watched_streams_->list_active_streams()) used_streams.insert(stream);
+  }
   if (sent_watch_.stream != nullptr && sent_watch_.stream->get_attempt() == sent_watch_.attempt)
     used_streams.insert(sent_watch_.stream);
   for (std::size_t index = 0; index < requests_.size(); ++index) {
@@ -60,17 +67,22 @@ void EndpointChannel::wake() {
   client_.wake();
 }
 
-void EndpointChannel::prefetch_state() const { store::prefetch_bytes(this, sizeof(*this)); }
+void EndpointChannel::prefetch_state() const {
+  store::prefetch_bytes(
+      this, reinterpret_cast<const char*>(&unblock_failure_) - reinterpret_cast<const char*>(this));
+}
 
 std::size_t EndpointChannel::get_buffered_bytes() const {
-  return request_bytes_.size() + held_replies_.size() + large_reply_bytes_ +
-         client_.get_pending_requests().get_buffered_bytes();
+  return request_bytes_.size() + held_replies_.size() + large_reply_bytes_ + call_bytes_ +
+         unrecorded_watch_bytes_ + client_.get_pending_requests().get_buffered_bytes();
 }
 
 void EndpointChannel::free_empty_buffers() {
   requests_.free_if_empty();
   request_bytes_.free_if_empty();
+  finished_batch_.reset();
   if (held_replies_.empty()) held_replies_.shrink_to_fit();
+  if (unrecorded_watched_keys_.empty()) unrecorded_watched_keys_.shrink_to_fit();
 }
 
 // --- Routers ---
@@ -128,7 +140,8 @@ bool EndpointChannel::must_wait(const ClientRequest& request) {
     return !requests_.empty();
   }
   return !requests_.empty() &&
-         (unsent_sequence_ != kNoSequence || requests_[0].is_exclusive ||
+         (((unsent_sequence_ != kNoSequence || requests_[0].is_exclusive) &&
+           !(requests_.get_tail().back().is_batchable && may_batch_read(request))) ||
           requests_.size() >= streams_.get_max_request_count() ||
           request_bytes_.size() + client_.get_pending_requests().get_buffered_bytes() >=
               kMaxForwardedRequestBytes);
@@ -141,22 +154,25 @@ bool EndpointChannel::is_waiting_for_link() const {
 }
 
 bool EndpointChannel::accepts_request(const CommandSpec& spec) {
-  return is_forwarded(spec) ||
-         (spec.has_flag(kExecutesQueue) && accepts_block() &&
-          (!client_.get_command_queue().has_several_slots || has_single_shard()));
+  return is_forwarded(spec) || (spec.has_flag(kExecutesQueue) && accepts_block());
 }
 
 // Not even reads on different shards would take effect in order.
 bool EndpointChannel::may_join_requests(Slot slot) const {
-  return !has_total_order_ || requests_.empty() ||
-         &streams_.get_stream(requests_[0].slot) == &streams_.get_stream(slot) ||
+  if (!has_total_order_) return call_bytes_ == 0 || may_join_calls(slot);
+  return requests_.empty() ||
+         (&streams_.get_stream(requests_[0].slot) == &streams_.get_stream(slot) &&
+          unsent_sequence_ == kNoSequence) ||
          reach_injection_point("bug_ignore_total_order");
 }
 
 Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
   const CommandSpec& spec = *client_request.spec;
-  if (spec.has_flag(kExecutesQueue)) [[unlikely]] {
-    return submit_block();
+  if (spec.has_flag(kExecutesQueue | kHasToken)) [[unlikely]] {
+    if (spec.has_flag(kExecutesQueue)) return submit_block();
+    if (cross_shard::has_keys_outside_token_slot(client_.get_command_table(),
+                                                 client_request.arguments))
+      return submit_command_call(client_request);
   }
   if (!client_request.slot && ReplicaWaiter::is_wait_command(spec)) [[unlikely]] {
     if (!requests_.empty()) return client_.postpone_request();
@@ -168,17 +184,25 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
   const bool blocks = spec.has_flag(commands::kBlocking) && client_request.slot &&
                       may_block(spec, client_request.arguments);
   const bool has_several_slots =
-      client_request.has_several_slots || (is_watch && is_watching() && slot != watched_slot_);
-  if (has_several_slots && !has_single_shard()) [[unlikely]] {
-    client_.get_watches().invalidate();
-    return client_.refuse_request(make_rejection(kCrossSlotError));
+      client_request.has_several_slots ||
+      (is_watch && is_watching() && (slot != watched_slot_ || watched_streams_));
+  if (has_several_slots && needs_call_for_slots()) [[unlikely]] {
+    if (is_watch) return submit_watch_call(client_request);
+    return cross_shard::BlockingCall::accepts_command(spec, client_request.arguments)
+               ? submit_blocking_call(client_request)
+               : submit_command_call(client_request);
   }
   Request* const request = try_add_client_request(
       slot, spec.flags, {.is_exclusive = blocks, .has_several_slots = has_several_slots});
-  if (request == nullptr) return client_.postpone_request();
+  if (request == nullptr) [[unlikely]] {
+    return client_request.slot && may_batch_read(client_request)
+               ? submit_batchable_read(client_request)
+               : client_.postpone_request();
+  }
   if (requests_.size() == 1 && client_.get_input().get_size() == client_request.bytes.size() &&
       is_repeatable_read(spec)) {
     request->flags |= kIsSingleRead;
+    if (streams_.get_options().has_local_reads) allow_local_read(*request, client_request.bytes);
   }
   if (client_.find_tracker() != nullptr) [[unlikely]] {
     request->has_tracked_script = is_tracked_script(spec);
@@ -191,14 +215,34 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
   }
   if (is_watch) [[unlikely]] {
     request->is_watch = true;
-    if (!request->is_during_watch) watched_slot_ = slot;
-    has_watch_of_several_slots_ =
-        has_several_slots || (request->is_during_watch && has_watch_of_several_slots_);
-    record_watch(client_request.arguments);
+    if (watched_streams_) drop_watched_streams();
+    record_watched_keys(client_request, has_several_slots);
   }
   request_bytes_.get_tail().append(client_request.bytes);
   finish_submission(*request);
   return Dispatch::kForwarded;
+}
+
+Dispatch EndpointChannel::submit_batchable_read(const ClientRequest& client_request) {
+  Request& request = *try_add_client_request(*client_request.slot, client_request.spec->flags,
+                                             {.is_batchable = true});
+  request.is_batchable = true;
+  unsent_sequence_ = std::min(unsent_sequence_, get_next_sequence() - 1);
+  request_bytes_.get_tail().append(client_request.bytes);
+  finish_submission(request);
+  return Dispatch::kForwarded;
+}
+
+// No receipt carries a local reply, so later requests wait for it. That would slow a pipeline.
+void EndpointChannel::allow_local_read(Request& request, std::string_view bytes) const {
+  constexpr SequenceNumber kMinUnpipelinedCount = 16;
+  if ((pipelined_sequence_ != 0 && first_sequence_ < pipelined_sequence_ + kMinUnpipelinedCount) ||
+      bytes.size() > kMaxChunkBytes || request.is_during_watch ||
+      client_.find_tracker() != nullptr) {
+    return;
+  }
+  request.flags |= kMayBeLocal;
+  request.is_exclusive = !reach_injection_point("bug_send_behind_local_read");
 }
 
 Dispatch EndpointChannel::submit_block() {
@@ -209,10 +253,9 @@ Dispatch EndpointChannel::submit_block() {
   const bool has_several_slots =
       queue.has_several_slots ||
       (watched_slot && (has_watch_of_several_slots_ || slot != watched_slot));
+  if (has_several_slots && needs_call_for_slots()) return submit_block_call(slot);
   Dispatch dispatch = Dispatch::kRefused;
-  if (has_several_slots && !has_single_shard()) {
-    client_.write_failure(make_rejection(kCrossSlotError));
-  } else if (!is_split || check_split_block(queue)) {
+  if (!is_split || check_block(queue)) {
     Request* const request =
         try_add_client_request(slot, queue.flags, {.has_several_slots = has_several_slots});
     if (request == nullptr) return client_.postpone_request();
@@ -240,7 +283,8 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
     Slot slot, std::uint32_t command_flags, Ordering ordering) {
   const bool is_exclusive =
       ordering.is_exclusive || (ordering.has_several_slots && !has_total_order_);
-  if (is_exclusive ? !requests_.empty() : !may_join_requests(slot)) return nullptr;
+  if (is_exclusive ? !requests_.empty() : !ordering.is_batchable && !may_join_requests(slot))
+    return nullptr;
   Request& request = add_request(slot, (command_flags & kWriteFlags) != 0);
   request.is_exclusive = is_exclusive;
   if ((requests_[0].flags & kIsSingleRead) != 0) request.flags |= kFollowsSingleRead;
@@ -251,12 +295,25 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
   }
   if (is_watching()) [[unlikely]] {
     request.is_during_watch = true;
-    if (slot == watched_slot_ || has_watch_of_several_slots_ || ordering.has_several_slots)
+    if (watched_streams_) {
+      // Only IFWATCHED uses the watches of one shard alone.
+      if ((command_flags & kHasToken) != 0 &&
+          watched_streams_->has_active_stream(streams_.get_stream(slot)) &&
+          watched_streams_->is_lost())
+        request.flags |= kHasLostWatch;
+    } else if (slot == watched_slot_ || has_watch_of_several_slots_ || ordering.has_several_slots) {
       request.flags |= kFollowsWatch | (client_.get_watches().is_invalid() ? kHasLostWatch : 0);
+    }
   }
   client_.get_pending_requests().add_request(
       /*is_muted=*/client_.get_output().get_mode() != ReplyMode::kOn, /*is_watched_block=*/false);
   return &request;
+}
+
+EndpointChannel::Request* EndpointChannel::try_add_call_request(Slot slot,
+                                                                std::uint32_t command_flags,
+                                                                bool is_exclusive) {
+  return try_add_client_request(slot, command_flags, {.is_exclusive = is_exclusive});
 }
 
 [[gnu::always_inline]] inline EndpointChannel::Request& EndpointChannel::add_request(
@@ -333,6 +390,8 @@ void EndpointChannel::update_context() {
 // --- Sending requests ---
 
 void EndpointChannel::finish_turn() {
+  if (requests_.size() > 1 || (!requests_.empty() && client_.has_waiting_requests()))
+    pipelined_sequence_ = get_next_sequence();
   if (requests_.empty() || (client_.has_waiting_requests() && !client_.is_waiting())) return;
   requests_.get_tail().back().ends_batch = true;
 }
@@ -353,6 +412,20 @@ void EndpointChannel::flush(bool is_output_full) {
       [[unlikely]] {
     drop_sent_watch();
   }
+  if ((watched_streams_ || unrecorded_watch_bytes_ > 0) && requests_.empty() && !is_watching())
+      [[unlikely]] {
+    drop_sent_watch();
+    unrecorded_watched_keys_.clear();
+    unrecorded_watch_bytes_ = 0;
+  }
+}
+
+bool EndpointChannel::follows_other_stream(std::size_t index) const {
+  for (std::size_t earlier_index = 0; earlier_index < index; ++earlier_index) {
+    if (const Request& earlier = requests_[earlier_index]; earlier.state == State::kSent)
+      return earlier.stream != &streams_.get_stream(requests_[index].slot);
+  }
+  return false;
 }
 
 void EndpointChannel::send_requests() {
@@ -360,12 +433,18 @@ void EndpointChannel::send_requests() {
   for (unsent_sequence_ = std::max(unsent_sequence_, first_sequence_);
        unsent_sequence_ < get_next_sequence(); ++unsent_sequence_) {
     Request& request = requests_[unsent_sequence_ - first_sequence_];
+    if (request.state == State::kReturned && unsent_sequence_ == first_sequence_)
+      continue_returned_request();
+    if (request.state == State::kReturned ||
+        (request.state == State::kInCall && request.is_exclusive))
+      return;
     if (request.state != State::kUnsent) continue;
-    // A move may have separated requests that were on one shard.
-    const bool is_separated = has_total_order_ && unsent_sequence_ > first_sequence_ &&
-                              !request.is_internal && requests_[0].state == State::kSent &&
-                              requests_[0].stream != &streams_.get_stream(request.slot);
-    if (is_separated || !try_send_request(request, unsent_sequence_)) return;
+    const std::size_t index = unsent_sequence_ - first_sequence_;
+    if ((index == 0 && request.is_batchable && try_start_read_batch()) ||
+        (has_total_order_ && !request.is_internal && follows_other_stream(index)) ||
+        !try_send_request(request, unsent_sequence_)) {
+      return;
+    }
   }
   unsent_sequence_ = kNoSequence;
   awaited_stream_ = nullptr;
@@ -379,7 +458,7 @@ void EndpointChannel::send_requests() {
     return wait_for_stream(stream, sequence);
   }
   if (routing_ || request.attempt != 0 || request.is_exclusive || request.is_watch ||
-      request.is_during_watch || sent_watch_.stream != nullptr) [[unlikely]] {
+      request.is_during_watch || sent_watch_.stream != nullptr || watched_streams_) [[unlikely]] {
     if (!prepare_unusual_request(request, sequence, stream)) return false;
   }
   request.state = State::kSent;
@@ -530,12 +609,14 @@ void EndpointChannel::prepare_watch(Request& request, SequenceNumber sequence,
   }
   if (!request.is_watch) return;
   if (sent_watch_.attempt != stream.get_attempt()) drop_sent_watch();
-  sent_watch_ = {&stream, stream.get_attempt(), sequence,
-                 request.is_during_watch ? is_intact : !is_resend};
+  sent_watch_ = {
+      &stream, stream.get_attempt(), sequence, request.is_during_watch ? is_intact : !is_resend,
+      request.is_during_watch ? sent_watch_.slot_loss_count : stream.get_slot_loss_count()};
   stream.record_watch();
 }
 
 void EndpointChannel::drop_sent_watch() {
+  if (watched_streams_) drop_watched_streams();
   const SentWatch watch = std::exchange(sent_watch_, {});
   if (watch.stream != nullptr && watch.stream->get_attempt() == watch.attempt)
     send_event(*watch.stream, ClientEvent::kUnwatch);
@@ -582,6 +663,8 @@ void EndpointChannel::replace_blocking_request(std::string_view bytes) {
 void EndpointChannel::continue_blocking_request() {
   const Request& request = requests_[0];
   if (blocking_.is_blocked) client_.get_pending_requests().preempt_held_invalidations();
+  if (request.state == State::kInCall && client_.is_closing())
+    return get_details(0).call->handle_tick();
   if (request.state == State::kSent && partial_sequence_ == kNoSequence && client_.is_closing() &&
       !std::exchange(blocking_.has_sent_end_of_input, true)) {
     send_event(*request.stream, ClientEvent::kEndOfInput);
@@ -589,6 +672,7 @@ void EndpointChannel::continue_blocking_request() {
 }
 
 void EndpointChannel::unblock(std::optional<Failure> failure) {
+  if (requests_[0].state == State::kInCall) return get_details(0).call->unblock(failure);
   if (blocking_.is_abandoned) return;
   blocking_.is_unblocked = true;
   blocking_.is_blocked = false;

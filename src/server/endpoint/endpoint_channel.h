@@ -1,7 +1,11 @@
 // This file defines the channel of an endpoint's connection, which leads to every shard.
-// endpoint_channel.cc takes and sends the requests, and endpoint_replies.cc ends them. Performs no
-// I/O. See docs/contributors/endpoints.md.
+// endpoint_channel.cc takes and sends the requests, and endpoint_replies.cc ends them.
+// endpoint_calls.cc does both for those with keys on several shards, and endpoint_read_batches.cc
+// for consecutive reads. Performs no I/O.
+// See docs/contributors/endpoints.md.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <map>
@@ -15,9 +19,14 @@
 #include "server/endpoint/endpoint_streams.h"
 #include "server/endpoint/replica_waiter.h"
 #include "server/endpoint/unstored_replies.h"
+#include "server/endpoint/watch_call.h"
 #include "server/executor/tracking_registry.h"
 
 namespace keelkv::server {
+
+namespace cross_shard {
+struct TransactionRequest;
+}
 
 struct Completion;
 
@@ -51,12 +60,15 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
 
   // --- For the connection ---
 
-  // Returns whether a request may have keys of several slots.
+  // Returns whether one shard has all slots.
   bool has_single_shard() const { return streams_.has_single_shard(); }
+  // Returns whether the command runs a script that has used undeclared keys of other shards.
+  bool runs_spanning_script(const ClientRequest& request) const;
   // Returns the ID that the changes of this connection's writes have in a feed.
   std::uint64_t get_writer_id() const { return make_writer_id(get_origin().id, client_id_); }
   // The connection itself has refused its current request, or answered it from internal ones.
   void record_own_reply();
+  ReplicaWaiter& get_replica_waiter() { return replica_waiter_; }
 
   // --- For commands that cover the cluster ---
 
@@ -69,6 +81,9 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   bool has_unanswered_request() const { return !requests_.empty(); }
   // Returns whether a router has sent the connection's current request to another endpoint too.
   bool is_current_request_resent() const;
+  bool awaits_router_acknowledgement() const {
+    return routing_ && routing_->awaits_acknowledgement;
+  }
 
   // --- For a router ---
 
@@ -122,6 +137,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   enum class State : std::uint8_t {
     kUnsent,
     kSent,      // At least its first part is on `stream`.
+    kReturned,  // See Progress::kReturned. It gets a call once it is the oldest.
+    kInCall,    // Details::call sends other requests in its place.
     kAnswered,  // Its reply waits for those of earlier requests.
   };
 
@@ -150,11 +167,13 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     bool awaits_acknowledgement : 1 = false;
     bool ends_batch : 1 = false;  // It was the last request of a turn.
     bool has_details : 1 = false;
+    bool is_batchable : 1 = false;  // It is a read that waits for the replies of other shards.
   };
 
   struct Ordering {
     bool is_exclusive = false;
     bool has_several_slots = false;
+    bool is_batchable = false;
   };
 
   // Holds what few requests need.
@@ -165,6 +184,10 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     std::optional<Failure> failure = {};
     std::vector<Message> messages = {};
     InternalCallback callback = {};
+    std::unique_ptr<ChannelCall> call = {};
+    std::size_t call_bytes = 0;
+    std::vector<Slot> ordered_slots = {};
+    ShardStream* returning_stream = nullptr;  // It has yet to get ClientEvent::kClose.
   };
 
   // Describes a blocking command, which is the only unanswered request.
@@ -186,7 +209,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     ShardStream* stream = nullptr;
     std::uint64_t attempt = 0;
     SequenceNumber sequence = 0;
-    bool is_valid = false;  // That stream has executed every WATCH that is in effect.
+    bool is_valid = false;              // That stream has executed every WATCH that is in effect.
+    std::uint64_t slot_loss_count = 0;  // This is that of `stream` at the first of them.
   };
 
   struct Routing {
@@ -199,6 +223,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     UnstoredReplies unstored_replies = {};
   };
 
+  static constexpr std::size_t kMaxBatchCount = 1024;
   static constexpr SequenceNumber kNoSequence = UINT64_MAX;
   static constexpr RequestTag kSequenceMask = (RequestTag{1} << EndpointStreams::kSequenceBits) - 1;
 
@@ -215,17 +240,23 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // --- endpoint_channel.cc ---
 
   Dispatch submit_block();
+  Dispatch submit_batchable_read(const ClientRequest& request);
+  // Lets the relay answer `request`, which is a single read, if the connection can profit.
+  void allow_local_read(Request& request, std::string_view bytes) const;
   // Returns whether the endpoint's order lets a request join the unanswered ones.
   bool may_join_requests(Slot slot) const;
   // The first returns null if the request must wait in the input. Otherwise the caller of either
   // appends to `request_bytes_`, and calls finish_submission().
   Request* try_add_client_request(Slot slot, std::uint32_t command_flags, Ordering ordering);
+  Request* try_add_call_request(Slot slot, std::uint32_t command_flags, bool is_exclusive);
   Request& add_request(Slot slot, bool may_write);
   void finish_submission(Request& request);
   // Returns true after failing the newest request, whose preparation has used up its timeout.
   bool try_fail_prepared_request(const Request& request);
   void update_context();
   void send_requests();
+  // Returns whether an earlier request is on another stream than that at `index` would use.
+  bool follows_other_stream(std::size_t index) const;
   // These five return false if the request, or a part of it, must wait.
   bool try_send_request(Request& request, SequenceNumber sequence);
   bool try_send_remaining_parts();
@@ -247,6 +278,46 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void continue_blocking_request();
   void send_unblock();
 
+  // --- endpoint_calls.cc ---
+
+  // Returns whether the current request needs a call if it has keys of several slots.
+  bool needs_call_for_slots() const;
+  Dispatch submit_command_call(const ClientRequest& request);
+  Dispatch submit_blocking_call(const ClientRequest& request);
+  Dispatch submit_block_call(Slot slot);
+  Dispatch submit_watch_call(const ClientRequest& request);
+  // Returns null if the request must wait in the input.
+  Request* try_add_call(Slot slot, std::uint32_t command_flags, std::vector<Slot> ordered_slots);
+  // Returns the slots, in ascending order, whose requests must neither precede nor follow the call
+  // unanswered. An empty result stands for all requests.
+  std::vector<Slot> list_ordered_slots(const cross_shard::TransactionRequest& transaction) const;
+  bool may_add_call(std::span<const Slot> ordered_slots) const;
+  bool may_join_calls(Slot slot) const;
+  // Returns false if a write must wait for the router, whose replies its receipt cannot carry.
+  bool may_start_writing_call(shard::Stamp stamp);
+  ChannelCall::Context make_call_context(std::size_t index, bool uses_watches);
+  void start_call(std::size_t index, std::unique_ptr<ChannelCall> call, std::size_t request_bytes);
+  void start_transaction(std::size_t index, cross_shard::TransactionRequest transaction,
+                         std::function<bool()> has_lost_watch = nullptr);
+  void start_blocking_call(const commands::CommandSpec& spec, commands::Arguments arguments,
+                           std::size_t request_bytes);
+  void handle_returned_request(std::size_t index);
+  void continue_returned_request();
+  void continue_returned_blocking_command(const cross_shard::TransactionRequest& transaction);
+  void tick_calls();
+  void finish_call(std::size_t index, InternalReply& reply);
+  // From the first call on, `watched_streams_` replaces `sent_watch_`.
+  WatchedStreams& get_watched_streams();
+  void record_watched_keys(const ClientRequest& request, bool has_several_slots);
+  void drop_watched_streams();
+
+  // --- endpoint_read_batches.cc ---
+
+  bool may_batch_read(const ClientRequest& request) const;
+  // Precondition: the oldest request is unsent.
+  bool try_start_read_batch();
+  void finish_read_batch(std::size_t count, const InternalReply& reply);
+
   // --- endpoint_replies.cc ---
 
   // Returns the index in `requests_` of the request that `stream` has with `tag`, if any.
@@ -254,11 +325,15 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   Details& get_details(std::size_t index);
   bool handle_unusual_reply(ShardStream& stream, std::size_t index, const StreamReply& reply);
   void handle_blocking(Progress progress, std::string_view resolved_request);
+  void add_script_reads(std::size_t index, const ScriptReads& reads);
+  // Its stream will not answer the request, which is sent again.
+  void interrupt_request(std::size_t index);
   void store_failure(std::size_t index, Failure failure);
   void hold_reply(Request& request, std::string_view reply);
   void compact_held_replies();
   void release_held_replies(bool may_run_callbacks);
   void answer_first_request(std::string_view reply);
+  void answer_batched_read(std::string_view reply);
   void answer_unusual_request(Completion completion);
   void remove_first_request();
   // Gives the request an error without a reply from its shard. Precondition: it is unsent.
@@ -270,6 +345,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   FifoBuffer<std::string> request_bytes_;
   SequenceNumber first_sequence_ = 0;             // This is the sequence number of requests_[0].
   SequenceNumber unsent_sequence_ = kNoSequence;  // No earlier request is unsent or partly sent.
+  SequenceNumber pipelined_sequence_ = 0;         // It follows the last pipelined request, or is 0.
   shard::ClientId client_id_ = 0;
   std::uint64_t context_version_ = 0;  // It is 0 until the first request.
   Duration progress_time_{};           // This is the last sign of life of the oldest request.
@@ -295,9 +371,19 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // time.
   std::pair<const ShardStream*, Duration> expired_preparation_;
   SentWatch sent_watch_;
+  std::unique_ptr<WatchedStreams> watched_streams_;
+  std::size_t call_bytes_ = 0;
+  std::size_t unrecorded_watch_bytes_ = 0;
   std::vector<ShardStream*> withholding_streams_;  // See EndpointStream::resume_client().
   std::map<SequenceNumber, Details> details_;
+  // An ordinary request uses no member from here on.
   std::unique_ptr<Failure> unblock_failure_;
+  std::size_t call_limit_ = 4;  // This many calls may run at a time.
+  std::size_t batch_limit_ = kMaxBatchCount;
+  std::unique_ptr<ChannelCall> finished_batch_;  // Its own callback cannot destroy it.
+  absl::flat_hash_set<Slot> call_slots_;  // These are the `ordered_slots` of the unfinished calls.
+  // The connection's WatchSet lacks these keys of a large WATCH.
+  std::vector<std::string> unrecorded_watched_keys_;
 };
 
 }  // namespace keelkv::server

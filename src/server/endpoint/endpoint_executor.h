@@ -62,7 +62,7 @@ class EndpointExecutor final : private shard::CommitTracker::Waiter {
     return is_congested_ ? client.uncredited_bytes == 0 : client.has_credit();
   }
   // Returns whether those of several wait while the memory is short. Any read could add another, so
-  // only the writes of the shared session execute.
+  // only writes with small replies execute, in the shared session.
   bool is_throttled() const { return is_throttled_; }
   // Follows a change of the backlogs.
   void update_throttle();

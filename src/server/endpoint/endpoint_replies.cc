@@ -1,7 +1,9 @@
 // How an EndpointChannel ends requests: with their replies, or after a timeout.
+#include "base/injection.h"
 #include "server/connection/client_connection.h"
 #include "server/endpoint/cluster_dispatch.h"
 #include "server/endpoint/endpoint_channel.h"
+#include "server/endpoint/known_scripts.h"
 #include "server/forwarding/unresolved_read.h"
 
 namespace keelkv::server {
@@ -12,8 +14,6 @@ constexpr std::size_t kMaxDelayedOutputBytes = 32 * kKiB;
 // A larger reply that must wait gets its own allocation.
 constexpr std::size_t kMaxPackedReplyBytes = 4 * kKiB;
 constexpr std::size_t kMaxUnusedHeldBytes = 64 * kKiB;
-// An entry of a stream counts as older than a request only if its time is by this much.
-constexpr Duration kMaxClockDifference = 250ms;
 
 }  // namespace
 
@@ -42,7 +42,9 @@ bool EndpointChannel::handle_reply(ShardStream& stream, const StreamReply& reply
   request.state = State::kAnswered;
   if (routing_ && !reply.has_record) {
     // No receipt may carry the reply of a probe, which is not that of its pop.
-    const std::uint64_t attempt = blocking_.is_probe ? 0 : request.attempt;
+    const bool is_local =
+        reply.is_local && !reach_injection_point("bug_expect_local_reply_in_receipt");
+    const std::uint64_t attempt = blocking_.is_probe || is_local ? 0 : request.attempt;
     routing_->unstored_replies.add_reply(describe_reply(request, attempt),
                                          streams_.get_route_change_count());
   }
@@ -64,6 +66,10 @@ bool EndpointChannel::handle_reply(ShardStream& stream, const StreamReply& reply
 bool EndpointChannel::handle_unusual_reply(ShardStream& stream, std::size_t index,
                                            const StreamReply& reply) {
   Request& request = requests_[index];
+  if (reply.has_record) {
+    const std::size_t earlier_bytes = request.has_details ? get_details(index).reply.size() : 0;
+    stream.count_stored_reply(context_index_, earlier_bytes + reply.bytes.size());
+  }
   // The primary may refuse a large request before its last part.
   if (partial_sequence_ == first_sequence_ + index) partial_sequence_ = kNoSequence;
   if (blocking_.only_seeks_receipt && !reply.has_record && reply.failure == nullptr) {
@@ -78,8 +84,7 @@ bool EndpointChannel::handle_unusual_reply(ShardStream& stream, std::size_t inde
     store_failure(index, *reply.failure);
     bytes = {};
   } else if (blocking_.may_skip_entries && !bytes.starts_with('-')) {
-    store_failure(index, make_unavailability("A failure has delayed this read from '$', which may "
-                                             "have missed an entry; nothing was executed"));
+    store_failure(index, make_unavailability(UnresolvedRead::kSkippedEntryCause));
     bytes = {};
   } else if (request.has_details || (index > 0 && bytes.size() > kMaxPackedReplyBytes)) {
     Details& details = get_details(index);
@@ -130,8 +135,8 @@ void EndpointChannel::handle_reply_part(const ShardStream& stream, RequestTag ta
   if (details.is_discarding_reply) return;
   if (details.reply.empty()) {
     wake();
-    if (following_bytes > kMaxAnnouncedReplyBytes ||
-        !try_reserve_reply(details.reply, part.size() + following_bytes)) {
+    if (!try_reserve_reply(get_memory_budget(), details.reply, part.size(), following_bytes,
+                           requests_[*index].may_write)) {
       details.is_discarding_reply = true;
       // A write may have had an effect, which an error would deny.
       if (requests_[*index].may_write) client_.abort();
@@ -152,6 +157,7 @@ void EndpointChannel::handle_progress(const ShardStream& stream, RequestTag tag,
   if (progress == Progress::kRunning) return;
   if (progress == Progress::kAborted) return client_.abort();
   wake();
+  if (progress == Progress::kReturned) return handle_returned_request(*index);
   if (progress == Progress::kAwaitsAcknowledgement) {
     requests_[*index].awaits_acknowledgement = true;
     return;
@@ -162,7 +168,7 @@ void EndpointChannel::handle_progress(const ShardStream& stream, RequestTag tag,
 
 void EndpointChannel::handle_blocking(Progress progress, std::string_view resolved_request) {
   if (std::exchange(blocking_.has_unresolved_id, false) && blocking_.may_skip_entries) {
-    const Duration age = get_blocking_duration() + kMaxClockDifference;
+    const Duration age = get_blocking_duration() + UnresolvedRead::kMaxClockDifference;
     blocking_.may_skip_entries =
         !UnresolvedRead::has_only_ids_before(get_request_bytes(requests_[0]), resolved_request,
                                              streams_.get_host().read_unix_time() - (age / 1ms));
@@ -182,11 +188,15 @@ void EndpointChannel::handle_blocking(Progress progress, std::string_view resolv
 void EndpointChannel::handle_script_reads(const ShardStream& stream, RequestTag tag,
                                           const ScriptReads& reads) {
   const std::optional<std::size_t> index = find_sent_request(stream, tag);
+  if (index && !requests_[*index].is_internal) add_script_reads(*index, reads);
+}
+
+void EndpointChannel::add_script_reads(std::size_t index, const ScriptReads& reads) {
   ClientTracker* const tracker = client_.find_tracker();
-  if (!index || tracker == nullptr || requests_[*index].is_internal) return;
-  tracker->add_script_writes(reads, *index);
-  if (requests_[*index].has_tracked_script) {
-    requests_[*index].has_script_keys = true;
+  if (tracker == nullptr) return;
+  tracker->add_script_writes(reads, index);
+  if (requests_[index].has_tracked_script) {
+    requests_[index].has_script_keys = true;
     tracker->add_script_reads(reads, /*may_have_changed=*/true);
   }
 }
@@ -195,25 +205,33 @@ void EndpointChannel::handle_stamp_floor(shard::Stamp floor) {
   routing_ ? routing_->source.handle_stamp_floor(floor) : streams_.get_stamps().advance_to(floor);
 }
 
+void EndpointChannel::interrupt_request(std::size_t index) {
+  Request& request = requests_[index];
+  request.state = State::kUnsent;
+  request.stream = nullptr;
+  request.awaits_acknowledgement = request.has_script_keys = false;
+  unsent_sequence_ = std::min(unsent_sequence_, first_sequence_ + index);
+  if (partial_sequence_ == first_sequence_ + index) partial_sequence_ = kNoSequence;
+  if (request.has_details) {
+    Details& details = get_details(index);
+    large_reply_bytes_ -= details.reply.size() + details.announced_bytes;
+    details = {.callback = std::move(details.callback)};
+  }
+}
+
 void EndpointChannel::handle_stream_end(const ShardStream& stream, LostNode lost_node) {
   bool has_interrupted_request = false;
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     Request& request = requests_[index];
     if (request.stream != &stream) continue;
     has_interrupted_request = true;
-    request.state = State::kUnsent;
-    request.stream = nullptr;
-    request.awaits_acknowledgement = request.has_script_keys = false;
-    unsent_sequence_ = std::min(unsent_sequence_, first_sequence_ + index);
-    if (partial_sequence_ == first_sequence_ + index) partial_sequence_ = kNoSequence;
-    if (request.has_details) {
-      Details& details = get_details(index);
-      large_reply_bytes_ -= details.reply.size() + details.announced_bytes;
-      details = {.callback = std::move(details.callback)};
-    }
-    // A request that has been on two stopped nodes may be the cause, and must not reach the third.
+    interrupt_request(index);
+    // A request that has been on two stopped nodes may be the cause, and must not run on the third.
     if (lost_node == 0) continue;
-    if (request.lost_node != 0 && request.lost_node != lost_node) fail_request(index);
+    if (request.lost_node != 0 && request.lost_node != lost_node) {
+      if (!request.may_write || (request.flags & kOnlySeeksReceipt) != 0) fail_request(index);
+      request.flags |= kOnlySeeksReceipt;
+    }
     request.lost_node = lost_node;
   }
   if (!has_interrupted_request) return;
@@ -271,7 +289,7 @@ void EndpointChannel::compact_held_replies() {
                         .lacks_script_keys = request.has_tracked_script &&
                                              !request.has_script_keys &&
                                              (request.flags & kIsResend) != 0};
-  if (reply.starts_with("-NOSCRIPT ")) [[unlikely]] {
+  if (is_missing_script_reply(reply)) [[unlikely]] {
     forget_scripts(client_.get_port_executor(), request.slot, get_request_bytes(request));
   }
   if (request.has_details || request.is_exclusive) [[unlikely]] {
@@ -281,10 +299,13 @@ void EndpointChannel::compact_held_replies() {
   remove_first_request();
 }
 
+void EndpointChannel::answer_batched_read(std::string_view reply) { answer_first_request(reply); }
+
 void EndpointChannel::answer_unusual_request(Completion completion) {
   Details details;
   if (auto entry = details_.extract(first_sequence_)) details = std::move(entry.mapped());
   large_reply_bytes_ -= details.reply.size();
+  call_bytes_ -= details.call_bytes;
   if (!details.reply.empty()) {
     completion.reply = details.reply;
     if (details.reply.size() > kReplyWindowBytes) completion.storage = &details.reply;
@@ -329,9 +350,11 @@ void EndpointChannel::answer_unusual_request(Completion completion) {
 
 void EndpointChannel::handle_tick() {
   if (has_delayed_output_) wake();
+  if (call_bytes_ > 0) tick_calls();
   const Duration now = streams_.get_time();
   while (!requests_.empty() && !blocking_.is_blocked_on_stream && !blocking_.is_abandoned) {
     const Request& request = requests_[0];
+    if (request.state == State::kReturned || request.state == State::kInCall) return;
     ShardStream& stream =
         request.stream != nullptr ? *request.stream : streams_.get_stream(request.slot);
     // The window of a stream can be full of requests that wait for a slow one.
@@ -359,11 +382,7 @@ void EndpointChannel::fail_request(std::size_t index) {
   const bool may_be_applied =
       request.may_write && (request.attempt != 0 || request.is_router_resend);
   const Failure failure =
-      may_be_applied
-          ? make_uncertainty()
-          : make_unavailability(fmt::format(
-                "This node has no answer from the primary of slot {}; nothing was executed",
-                request.slot));
+      may_be_applied ? make_uncertainty() : make_unanswered_failure(request.slot);
   abandon_request(request);
   ++streams_.get_statistics().failed_request_count;
   if (request.is_watch) sent_watch_.is_valid = false;
@@ -376,12 +395,9 @@ void EndpointChannel::fail_request(std::size_t index) {
   client_.get_port_executor().get_statistics().record_error(get_details(index).failure->error);
 }
 
-// The acknowledgement of a write deletes the receipt of an earlier send, so the last must not
-// execute afterwards.
 void EndpointChannel::abandon_request(const Request& request) {
-  if (!request.may_write || (request.flags & kIsResend) == 0) return;
-  std::uint64_t& attempt = get_origin().acknowledgement.abandoned_attempt;
-  attempt = std::max(attempt, request.attempt);
+  if (request.may_write && (request.flags & kIsResend) != 0)
+    get_origin().abandon_attempt(request.attempt);
 }
 
 void EndpointChannel::report_pending_stamps(Duration time, shard::Stamp& end_stamp,

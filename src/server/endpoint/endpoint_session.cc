@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "server/connection/remote_channel.h"
+#include "server/cross_shard/home_messages.h"
 #include "server/endpoint/endpoint_executor.h"
 
 namespace keelkv::server {
@@ -34,6 +35,10 @@ bool needs_own_session(const CommandSpec& spec) {
   if (spec.handler == nullptr) return !spec.has_flag(kExecutesQueue | kHasToken);
   return spec.has_flag(commands::kBlocking) ||
          (spec.categories & commands::kTransactionCategory) != 0;
+}
+
+Failure make_size_failure() {
+  return {Outcome::kOutOfSpace, "OOM the request would exceed 'maxmemory'; nothing was executed"};
 }
 
 Redirection make_stream_redirection(const shard::SlotOwnership& ownership, RequestTag tag,
@@ -102,6 +107,7 @@ void EndpointSession::finish_turn(bool is_input_exhausted) {
 void EndpointSession::update_state() {
   account_buffers(/*other_bytes=*/0);
   if (client_ == nullptr) [[likely]] {
+    if (!executor_.get_shared_session().has_current_request()) get_stream().finish_announcements();
     return executor_.send_backlogs();
   }
   // A write on another thread needs this session for its receipt.
@@ -115,6 +121,7 @@ void EndpointSession::update_state() {
     executor_.release_session(*client_, /*is_reusable=*/false);
   } else if (is_idle) {
     forget_earlier_waits();
+    has_reserved_input_ = false;
     executor_.release_session(*client_, /*is_reusable=*/true);
   }
 }
@@ -161,6 +168,9 @@ bool EndpointSession::execute_request(ClientRequest& request, MonotonicTime& now
   }
   RelayedRequest& relayed = get_current_request();
   relayed.get_stream().return_credit(std::exchange(relayed.cost, 0));
+  if (client_ != nullptr && relayed.details && relayed.details->large_memory) [[unlikely]] {
+    remove_admitted_input(std::exchange(relayed.details->large_memory, {})->get_size_bytes());
+  }
   if (client_ == nullptr) [[likely]] {
     if (try_divert_request(request)) [[unlikely]] {
       return true;
@@ -184,12 +194,13 @@ bool EndpointSession::execute_request(ClientRequest& request, MonotonicTime& now
       [[likely]] {
     return true;
   }
-  if (client_ != nullptr || must_wait_in_shared_session()) {
+  const bool is_returned = std::exchange(is_request_returned_, false);
+  if (client_ != nullptr || (!is_returned && must_wait_in_shared_session())) {
     executor_.start_progress_reports();
     return false;
   }
   undo_wait();
-  relayed.get_path().is_active() ? divert_request(request) : skip_request();
+  relayed.get_path().is_active() && !is_returned ? divert_request(request) : skip_request();
   return true;
 }
 
@@ -225,16 +236,26 @@ void EndpointSession::apply_users() {
     return apply_decision(decision);
   }
   request.slot = relayed.slot;
+  if ((relayed.flags & kIsWorkerRequest) != 0) [[unlikely]] {
+    return submit_worker_request(request);
+  }
   if (queue != nullptr) get_command_queue().slot = relayed.slot;
-  if ((relayed.flags & (kFollowsWatch | kHasLostWatch | kHasSeveralSlots)) != 0 || is_overdue_ ||
-      relayed.details || get_user() == nullptr || context_->fields.session_flags != 0)
-      [[unlikely]] {
+  if ((relayed.flags & (kFollowsWatch | kHasLostWatch | kHasSeveralSlots | kOnlySeeksReceipt)) !=
+          0 ||
+      is_overdue_ || relayed.details || get_user() == nullptr ||
+      context_->fields.session_flags != 0) [[unlikely]] {
     if (const auto dispatch = check_unusual_request(request)) return *dispatch;
   }
   if (const auto dispatch = check_request(request)) return *dispatch;
   if (queue != nullptr) {
     if (const auto dispatch = check_publishing_block(*request.spec)) return *dispatch;
   }
+  return get_executor().submit_request(request);
+}
+
+Dispatch EndpointSession::submit_worker_request(const ClientRequest& request) {
+  const RelayedRequest& relayed = get_current_request();
+  if (relayed.details && relayed.details->is_too_large) return write_failure(make_size_failure());
   return get_executor().submit_request(request);
 }
 
@@ -245,10 +266,13 @@ std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& re
     get_output().get_gate().end_backlog_wait();
     return write_failure(make_unavailability("The node is overloaded; nothing was executed"));
   }
+  if ((relayed.flags & kOnlySeeksReceipt) != 0) {
+    if (find_command_queue() != nullptr) discard_block();
+    return write_failure(make_uncertainty());
+  }
   if (relayed.details && relayed.details->is_too_large) {
     get_watches().clear();
-    return write_failure(
-        {Outcome::kOutOfSpace, "OOM the request would exceed 'maxmemory'; nothing was executed"});
+    return write_failure(make_size_failure());
   }
   if (get_user() == nullptr && !(relayed.details && relayed.details->has_confirmed_user)) {
     if (client_ == nullptr) return postpone_request();
@@ -257,8 +281,10 @@ std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& re
     return Dispatch::kWaiting;
   }
   if ((relayed.flags & kHasSeveralSlots) != 0) {
-    if (!get_port_executor().find_shard()->get_slot_ownership().get_owned_slots().all())
-      return refuse_request(make_rejection(kCrossSlotError));
+    if (!get_port_executor().find_shard()->get_slot_ownership().get_owned_slots().all()) {
+      return_request();
+      return postpone_request();
+    }
     request.slot.reset();
     if (find_command_queue() != nullptr) {
       get_command_queue().slot.reset();
@@ -326,8 +352,21 @@ bool EndpointSession::try_reroute_request(shard::Admission admission) {
   if (admission == shard::Admission::kUnavailable) return get_stream().try_close_for_failover();
   if (admission != shard::Admission::kNotPrimary && admission != shard::Admission::kSlotMoved)
     return false;
-  end_stream(admission);
+  // Otherwise a script has named a key of another shard.
+  const Slot slot = get_current_request().slot;
+  const bool has_moved = admission == shard::Admission::kNotPrimary ||
+                         !get_locator().may_serve_slot(slot) ||
+                         !get_port_executor().find_shard()->get_slot_ownership().is_served(slot);
+  has_moved ? end_stream(admission) : return_request();
   return true;
+}
+
+void EndpointSession::return_request() {
+  const RelayedRequest& request = get_current_request();
+  request.get_stream().get_client(request.get_path(), request.client_id).is_aborted = true;
+  send_progress(Progress::kReturned);
+  is_request_returned_ = client_ == nullptr;
+  wake();
 }
 
 void EndpointSession::end_stream(shard::Admission admission) {
@@ -345,6 +384,23 @@ bool EndpointSession::prepare_shedding(const CommandSpec& /*spec*/,
                                        commands::Arguments /*arguments*/) {
   is_overdue_ = true;
   return false;
+}
+
+// The request then continues in an own session, which executes nothing during the throttling.
+bool EndpointSession::must_postpone_large_reply() const {
+  return this == &executor_.get_shared_session() && executor_.is_throttled();
+}
+
+// An own session may execute a request after the end of its announcement.
+std::optional<Slot> EndpointSession::find_independent_slot() const {
+  if (client_ != nullptr && !reach_injection_point("bug_cover_write_of_own_session"))
+    return std::nullopt;
+  const RelayedRequest& request = get_current_request();
+  const bool follows_other_slots = (request.flags & kHasTotalOrder) != 0 &&
+                                   request.client_end_stamp != request.stamp &&
+                                   !reach_injection_point("bug_cover_write_in_total_order");
+  if (follows_other_slots || (request.flags & kHasSeveralSlots) != 0) return std::nullopt;
+  return request.slot;
 }
 
 bool EndpointSession::follows_failed_write() const {
@@ -372,14 +428,51 @@ void EndpointSession::report_script_reads(const ScriptReads& reads) {
       {ItemType::kEndpointScriptReads, 0, request.tag, lsn, encode(reads)});
 }
 
+// A worker repeats its own requests after UNCERTAIN.
+std::size_t EndpointSession::count_receipt_bytes(std::string_view reply) const {
+  return (get_current_request().flags & (kIsInternalRead | kIsWorkerRequest)) != 0
+             ? 0
+             : cross_shard::remove_execute_result(reply).size();
+}
+
+ReplySpace EndpointSession::check_reply_space(const ReplySize& size) {
+  const RelayedRequest& request = get_current_request();
+  shard::OutcomeRecorder& recorder = request.get_path().get_recorder();
+  if (recorder.is_reply_within_soft_limits(size.reply_bytes)) return ReplySpace::kAvailable;
+  if (const ReplySpace space = check_node_space(size); space != ReplySpace::kAvailable)
+    return space;
+  return recorder.has_reply_space(get_identity(request), size.reply_bytes) ? ReplySpace::kAvailable
+                                                                           : ReplySpace::kInUse;
+}
+
 void EndpointSession::write_receipt(std::string_view reply, std::string& output) {
+  if (!get_executor().get_reply_guard().must_store_reply()) [[likely]] {
+    return append_receipt(reply, output, shard::ReplyStorage::kWithinSoftLimits);
+  }
+  if (!get_current_request().get_path().get_recorder().is_reply_within_soft_limits(reply.size()))
+    reserve_receipt_memory(reply.size());
+  append_receipt(reply, output, shard::ReplyStorage::kAlways);
+}
+
+void EndpointSession::write_receipt_without_reply(std::string_view reply, std::string& output) {
+  append_receipt(reply, output, shard::ReplyStorage::kNever);
+}
+
+inline void EndpointSession::append_receipt(std::string_view reply, std::string& output,
+                                            shard::ReplyStorage storage) {
   RelayedRequest& request = get_current_request();
   request.has_record = true;
   if ((request.flags & kIsInternalRead) != 0) return;
-  request.get_path().get_recorder().write_receipt(get_identity(request), reply, output);
+  if (cross_shard::has_execute_result(reply)) [[unlikely]] {
+    reply = cross_shard::remove_execute_result(reply);
+    // A blocking command has found nothing, so this is not its final record.
+    if (reply.empty()) return;
+  }
+  request.get_path().get_recorder().write_receipt(get_identity(request), reply, output, storage);
 }
 
 void EndpointSession::finish_request(std::size_t reply_begin) {
+  finish_audit(reply_begin);
   end_execution();
   const std::string_view reply = get_reply().get_bytes_since(reply_begin);
   if (reply.empty()) return;
@@ -394,7 +487,7 @@ void EndpointSession::finish_request(std::size_t reply_begin) {
     has_stored_outcome_ = false;
   } else if (request.has_record) {
     request.record_lsn = get_output().get_last_dependency().lsn;
-  } else if ((request.flags & kIsInternalRead) == 0) {
+  } else if ((request.flags & kIsInternalRead) == 0 && !cross_shard::has_execute_result(reply)) {
     request.get_path().get_recorder().keep_reply(get_identity(request), reply,
                                                  std::to_underlying(outcome));
   }
@@ -490,6 +583,7 @@ bool EndpointSession::must_wait_in_shared_session() const {
 
 void EndpointSession::undo_wait() {
   enter_state(RequestState::kExecuting);
+  discard_audit_record();
   end_execution();
   forget_earlier_waits();
   finish_expiry_count();
@@ -511,8 +605,10 @@ void EndpointSession::divert_request(const ClientRequest& request) {
   }
   EndpointSession& session = *client.session;
   if (relayed.details && relayed.details->is_large && !relayed.details->is_too_large) {
+    session.has_reserved_input_ = relayed.details->has_reserved_memory;
     session.receive_owned_requests(std::move(relayed.details->large_bytes));
-    relayed.details.reset();
+    session.add_admitted_input(relayed.details->large_memory->get_size_bytes());
+    relayed.details->is_large = false;
   } else if (const CommandQueue* queue = find_command_queue()) {
     // The block's commands have left the input by the time of its EXEC.
     std::string bytes;
@@ -650,6 +746,10 @@ void EndpointSession::consume_reply(std::string_view reply, Lsn uncommitted_lsn,
     }
   }
   get_stream().report_commit();
+  if ((request.flags & kMayBeLocal) != 0 && uncommitted_lsn != 0 && !request.details &&
+      !request.has_record && reply.size() <= kMaxUncreditedReplyBytes) [[unlikely]] {
+    return stream.send_unordered_reply(request.tag, reply, uncommitted_lsn);
+  }
   const Lsn lsn = uncommitted_lsn != 0 ? uncommitted_lsn : request.record_lsn;
   stream.send_reply(request, reply, encode_reply_position(lsn, request.has_record), storage);
 }

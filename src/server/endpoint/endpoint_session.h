@@ -33,17 +33,22 @@ class EndpointSession final : public PrimarySession {
   void apply_users();
   // The term has ended. Passes on every reply whose outcome is known.
   void send_final_replies();
+  bool has_current_request() const { return finished_count_ < requests_.size(); }
   bool awaits_acknowledgement() const { return awaits_acknowledgement_; }
   // Sends Progress::kRunning if that applies.
   void report_running_request();
 
   // Session
   bool is_endpoint_session() const override { return true; }
+  std::optional<Slot> find_independent_slot() const override;
   bool may_run_slow_request() const override { return client_ != nullptr; }
   bool is_closing() const override {
     return client_ != nullptr && (has_input_ended_ || is_cancelled());
   }
   bool try_reroute_request(shard::Admission admission) override;
+  bool must_postpone_large_reply() const override;
+  std::size_t count_receipt_bytes(std::string_view reply) const override;
+  ReplySpace check_reply_space(const ReplySize& size) override;
   bool follows_failed_write() const override;
   void claim_messages(const shard::Dependency& dependency) override;
   void report_script_reads(const ScriptReads& reads) override;
@@ -66,12 +71,15 @@ class EndpointSession final : public PrimarySession {
   bool is_aborted() const override { return client_ == nullptr || is_cancelled(); }
   bool waits_for_client() const override;
   void disconnect_at_limit() override;
+  bool has_reserved_input() const override { return has_reserved_input_; }
 
   // shard::ReplyGate::Owner
   void write_failed_reply(const shard::FailedReply& reply, std::string& output) override;
 
   // shard::ReceiptSource
   void write_receipt(std::string_view reply, std::string& output) override;
+  void write_receipt_without_reply(std::string_view reply, std::string& output) override;
+  void append_receipt(std::string_view reply, std::string& output, shard::ReplyStorage storage);
 
   // shard::ReplyGate::Consumer
   void consume_reply(std::string_view reply, Lsn uncommitted_lsn, std::string* storage) override;
@@ -79,7 +87,6 @@ class EndpointSession final : public PrimarySession {
 
   RelayedRequest& get_current_request() { return requests_[finished_count_]; }
   const RelayedRequest& get_current_request() const { return requests_[finished_count_]; }
-  bool has_current_request() const { return finished_count_ < requests_.size(); }
   // Once this is true, this session of one client starts nothing.
   bool is_cancelled() const;
 
@@ -99,9 +106,12 @@ class EndpointSession final : public PrimarySession {
 
   void apply_context(const RelayedContext& context);
   Dispatch dispatch_request(ClientRequest& request);
+  [[gnu::noinline]] Dispatch submit_worker_request(const ClientRequest& request);
   [[gnu::cold]] Dispatch apply_decision(const shard::Decision& decision);
   [[gnu::cold]] std::optional<Dispatch> check_unusual_request(ClientRequest& request);
   Dispatch write_stored_reply(const shard::Decision& decision);
+  // See Progress::kReturned. The request must then be postponed.
+  void return_request();
   void end_stream(shard::Admission admission);
   // Ends a waiting attempt, so that the session can continue with another request.
   void undo_wait();
@@ -126,7 +136,9 @@ class EndpointSession final : public PrimarySession {
   boost::intrusive_ptr<const RelayedContext> context_;  // The session has its user and protocol.
   bool has_passed_read_ = false;                        // This describes the current turn.
   // These four describe the current request.
-  bool has_stored_outcome_ = false;  // The outcome table has decided it.
+  bool has_stored_outcome_ = false;   // The outcome table has decided it.
+  bool is_request_returned_ = false;  // A shared session must skip its current request.
+  bool has_reserved_input_ = false;
   bool is_overdue_ = false;
   bool awaits_acknowledgement_ = false;
   std::optional<Progress> reported_progress_;

@@ -80,6 +80,10 @@ bool EndpointStream::handle_other_item(const Item& item) {
       if (std::exchange(is_open_, true)) return false;
       listener_.handle_stream_open();
       return true;
+    case ItemType::kLocalReply:
+      // `failure_` and `messages_` belong to a reply that the relay still holds.
+      listener_.handle_reply({.tag = item.sequence, .bytes = item.payload, .is_local = true});
+      return true;
     case ItemType::kRelayProbe:
       return true;
     case ItemType::kCloseStream:
@@ -109,7 +113,7 @@ bool EndpointStream::handle_other_item(const Item& item) {
       return messages.has_value();
     }
     case ItemType::kProgress:
-      if (item.value > std::to_underlying(Progress::kAborted)) return false;
+      if (item.value > std::to_underlying(Progress::kReturned)) return false;
       listener_.handle_progress(item.sequence, static_cast<Progress>(item.value), item.payload);
       return true;
     case ItemType::kEndpointScriptReads: {

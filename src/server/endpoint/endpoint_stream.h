@@ -26,6 +26,7 @@ struct StreamReply {
   // Without this, the outcome is kExecuted or kRejected. `bytes` has its text in any case.
   Failure* failure = nullptr;
   std::vector<Message>* messages = nullptr;  // The request has published these.
+  bool is_local = false;  // The relay's copy may have answered it, unseen by the primary.
 };
 
 // Sends requests to one copy of a shard, which relays them to the primary. The link batches the

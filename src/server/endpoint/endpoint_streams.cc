@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "server/cross_shard/front_state.h"
 #include "server/endpoint/endpoint_channel.h"
 
 namespace keelkv::server {
@@ -30,10 +31,16 @@ void merge_new_stamps(std::vector<shard::Stamp>& stamps, std::size_t sorted_coun
 
 }  // namespace
 
+Failure make_unanswered_failure(Slot slot) {
+  return make_unavailability(fmt::format(
+      "This node has no answer from the primary of slot {}; nothing was executed", slot));
+}
+
 EndpointStreams::EndpointStreams(Host& host, Options options)
     : host_(host),
       options_(std::move(options)),
-      origin_(std::make_shared<Origin>(options_.origin_id)) {
+      origin_(std::make_shared<Origin>(options_.origin_id)),
+      front_(std::make_unique<cross_shard::FrontState>(*this)) {
   streams_.push_back(std::make_unique<ShardStream>(*this, ShardId()));
 }
 
@@ -61,12 +68,17 @@ void EndpointStreams::activate_channel(ActiveChannelHook& channel) {
   if (std::exchange(channel.is_active, true)) return;
   channel.unlink();
   active_channels_.push_back(channel);
+  start_ticks();
+}
+
+void EndpointStreams::start_ticks() {
   if (update_delay_ && *update_delay_ <= kTickInterval) return;
   advance_time();
   schedule_update_after(std::exchange(has_had_request_, true) ? kTickInterval : Duration::zero());
 }
 
-void EndpointStreams::wake_waiter(ChannelIndex index) const {
+void EndpointStreams::wake_waiter(ChannelIndex index) {
+  if (index == InternalRequestSender::kIndex) return sender_.handle_stream_space();
   if (EndpointChannel* channel = channels_[index].channel) channel->handle_stream_space();
 }
 
@@ -107,7 +119,10 @@ void EndpointStreams::update_streams() {
   release_held_slots();
   if (time_ - tick_time_ >= kTickInterval) run_tick();
   for (const std::unique_ptr<ShardStream>& stream : streams_) stream->update_relays();
-  Duration delay = active_channels_.empty() && blocked_channels_.empty() && held_slots_.empty()
+  sender_.update_requests();
+  Duration delay = active_channels_.empty() && blocked_channels_.empty() && held_slots_.empty() &&
+                           sender_.get_request_count() == 0 &&
+                           !front_->finisher.has_unsent_request()
                        ? Duration::max()
                        : tick_time_ + kTickInterval - time_;
   for (const std::unique_ptr<ShardStream>& stream : streams_)
@@ -117,6 +132,8 @@ void EndpointStreams::update_streams() {
 
 void EndpointStreams::run_tick() {
   tick_time_ = time_;
+  sender_.apply_timeouts();
+  front_->finisher.send_forget_requests();
   shard::Acknowledgement& acknowledgement = origin_->acknowledgement;
   std::vector<shard::Stamp>& pending_stamps = acknowledgement.pending_stamps;
   pending_stamps.clear();
@@ -160,6 +177,7 @@ void EndpointStreams::handle_stream_end(ShardStream& stream, bool has_requests,
                                         LostNode lost_node) {
   ++route_change_count_;
   if (!has_requests) return;
+  sender_.handle_stream_end(stream, lost_node);
   active_channels_.splice(active_channels_.end(), blocked_channels_);
   for (ActiveChannelHook& hook : active_channels_) {
     hook.is_active = true;
@@ -215,6 +233,7 @@ void EndpointStreams::move_slots(SlotRange slots, const auto& select_index) {
   }
   if (!sources.empty()) {
     ++route_change_count_;
+    sender_.list_outdated_streams(replaced_streams);
     for (ChannelList* channels : {&active_channels_, &blocked_channels_}) {
       for (ActiveChannelHook& hook : *channels)
         get_channel(hook).list_outdated_streams(replaced_streams);
@@ -222,7 +241,7 @@ void EndpointStreams::move_slots(SlotRange slots, const auto& select_index) {
   }
   for (const std::unique_ptr<ShardStream>& stream : streams_) {
     if (replaced_streams.contains(stream.get())) stream->handle_slot_move();
-    if (sources.contains(stream.get())) stream->wake_waiters();
+    if (sources.contains(stream.get())) stream->handle_slot_loss();
   }
   has_single_shard_ =
       stream_indexes_.get_value(0) != kUnroutedIndex && stream_indexes_.is_uniform();

@@ -9,10 +9,15 @@
 #include <string>
 #include <vector>
 
+#include "server/endpoint/internal_request_sender.h"
 #include "server/endpoint/shard_stream.h"
 #include "server/endpoint/slot_table.h"
 
 namespace keelkv::server {
+
+namespace cross_shard {
+struct FrontState;
+}
 
 class EndpointChannel;
 
@@ -27,7 +32,12 @@ struct EndpointStatistics {
   std::uint64_t stream_count = 0;
   std::uint64_t resent_request_count = 0;
   std::uint64_t failed_request_count = 0;  // These have timed out, or had no stream.
+  std::uint64_t transaction_count = 0;
+  std::uint64_t transaction_retry_count = 0;
 };
+
+// Returns the failure of a request that no stream to the shard of `slot` has taken in time.
+Failure make_unanswered_failure(Slot slot);
 
 class EndpointStreams {
  public:
@@ -49,6 +59,7 @@ class EndpointStreams {
     shard::OriginId origin_id = 0;  // It is random, and new in each process.
     // A request without progress for this long gets an error.
     Duration request_timeout = 1750ms;
+    bool has_local_reads = false;
   };
 
   // A tag has the index of a channel above this many low bits of a sequence number.
@@ -70,6 +81,9 @@ class EndpointStreams {
   void handle_worker_tick(bool is_overloaded);
   EndpointStatistics& get_statistics() { return statistics_; }
 
+  InternalRequestSender& get_sender() { return sender_; }
+  cross_shard::FrontState& get_front() { return *front_; }
+
   // --- For the channels ---
 
   // Returns the channel's index and its first sequence number.
@@ -78,9 +92,13 @@ class EndpointStreams {
   shard::ClientId allocate_client_id() { return ++last_client_id_; }
   // Makes each tick visit the channel. This must precede each request.
   void activate_channel(ActiveChannelHook& channel);
+  // Makes the time advance, and the streams open.
+  void start_ticks();
   // The result of a slot without a known owner never has an active stream. Each unanswered request
   // that has been sent is on the active stream of its slot, or on one that drains.
   ShardStream& get_stream(Slot slot) const { return *streams_[stream_indexes_.get_value(slot)]; }
+  // Two slots have the same index if they have the same stream.
+  std::uint16_t get_stream_index(Slot slot) const { return stream_indexes_.get_value(slot); }
   bool has_single_shard() const { return has_single_shard_; }
   const std::shared_ptr<Origin>& get_origin() const { return origin_; }
   shard::StampSource& get_stamps() { return stamps_; }
@@ -101,7 +119,7 @@ class EndpointStreams {
     const RequestTag index = tag >> kSequenceBits;
     return index < channels_.size() ? channels_[index].channel : nullptr;
   }
-  void wake_waiter(ChannelIndex index) const;
+  void wake_waiter(ChannelIndex index);
   std::uint64_t allocate_attempt() { return ++statistics_.stream_count; }
   void schedule_update();
   void add_draining_stream() { ++draining_stream_count_; }
@@ -167,6 +185,8 @@ class EndpointStreams {
   MonotonicTime clock_time_;  // This corresponds to `time_`.
   Duration tick_time_{};
   std::optional<Duration> update_delay_;  // It is absent while no update is scheduled.
+  InternalRequestSender sender_{*this};
+  const std::unique_ptr<cross_shard::FrontState> front_;
   SlotTable stream_indexes_;
 };
 

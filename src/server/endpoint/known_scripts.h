@@ -8,6 +8,12 @@
 
 namespace keelkv::server {
 
+// Returns whether a request's entries may be wrong. A script's own error can look the same, which
+// only costs a lookup.
+inline bool is_missing_script_reply(std::string_view reply) {
+  return reply.starts_with("-NOSCRIPT ");
+}
+
 // Remembers which shards an endpoint's worker has found to have a script. A wrong entry only causes
 // NOSCRIPT, so it keeps hashes.
 class KnownScripts {

@@ -10,6 +10,12 @@ namespace keelkv::server {
 // Gives ascending stamps to the requests of many connections, and acknowledges their replies. It is
 // an incarnation of an endpoint's worker, or a connection of a router.
 struct Origin {
+  // A resent write has been given up on the stream of `attempt`. Its acknowledgement deletes the
+  // receipt of an earlier send, so that last send must not execute afterwards.
+  void abandon_attempt(std::uint64_t attempt) {
+    acknowledgement.abandoned_attempt = std::max(acknowledgement.abandoned_attempt, attempt);
+  }
+
   shard::OriginId id = 0;
   std::uint64_t generation = 0;
   // Its owner advances the stamps, and the channels raise `abandoned_attempt`.

@@ -34,7 +34,7 @@ class RelaySet {
 
   // `item` comes from the primary.
   void handle_item(const Item& item);
-  bool has_held_items() const { return !held_items_.empty(); }
+  bool has_held_items() const { return !held_items_.empty() || !held_reads_.empty(); }
   void release_durable_items();
 
  private:
@@ -45,6 +45,14 @@ class RelaySet {
     std::size_t payload_bytes = 0;
   };
 
+  struct HeldRead {
+    Item item;
+    std::string payload;
+  };
+
+  void hold_read(const Item& item);
+  void release_durable_reads();
+  void count_delayed_writes();
   bool is_durable(const Item& item) const;
   void pass_item(const Item& item);
 
@@ -54,6 +62,10 @@ class RelaySet {
   // The LSNs of all relays ascend together, so one queue serves them.
   FifoBuffer<std::vector<HeldItem>> held_items_;
   FifoBuffer<std::string> held_bytes_;
+  std::size_t counted_item_count_ = 0;  // count_delayed_writes() has passed this prefix.
+  // These items of type kLocalReply wait for the holders' marks, which the writes behind them need
+  // not.
+  std::vector<HeldRead> held_reads_;
 };
 
 }  // namespace keelkv::server

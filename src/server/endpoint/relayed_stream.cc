@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "server/cross_shard/participant_messages.h"
 #include "server/endpoint/endpoint_executor.h"
 #include "server/endpoint/endpoint_session.h"
 
@@ -171,7 +172,7 @@ inline bool RelayedStream::receive_request(const Item& item) {
   }
   if (client != nullptr && (header.following_bytes > 0 || client->partial_request)) [[unlikely]] {
     return_credit(std::exchange(cost, 0));
-    details = receive_part(*client, bytes, header.following_bytes);
+    details = receive_part(*client, bytes, header);
     if (!details) return true;
     prune_client(*client);
   }
@@ -191,13 +192,17 @@ inline bool RelayedStream::receive_request(const Item& item) {
 
 std::unique_ptr<RequestDetails> RelayedStream::receive_part(RelayedClient& client,
                                                             std::string_view part,
-                                                            std::uint64_t following_bytes) {
+                                                            const RequestHeader& header) {
+  const std::uint64_t following_bytes = header.following_bytes;
   if (!client.partial_request) {
     MemoryBudget* const budget = executor_.get_port().get_context().memory_budget;
     RequestDetails& details = *(client.partial_request = std::make_unique<RequestDetails>());
     details.is_large = true;
     details.large_memory = std::make_unique<MemoryReservation>(budget, MemoryUse::kInput);
-    details.is_too_large = !details.large_memory->try_resize(part.size() + following_bytes);
+    details.has_reserved_memory =
+        (header.flags & kIsWorkerRequest) != 0 && cross_shard::is_release_request(part);
+    details.is_too_large = !details.has_reserved_memory &&
+                           !details.large_memory->try_resize(part.size() + following_bytes);
     if (details.is_too_large) {
       budget->record_refusal();
     } else if (budget != nullptr) {

@@ -67,6 +67,7 @@ struct RequestDetails {
   std::unique_ptr<MemoryReservation> large_memory;
   bool is_large = false;
   bool is_too_large = false;
+  bool has_reserved_memory = false;  // See Session::has_reserved_input().
   bool has_confirmed_user = false;
   // The client's own session starts when this request's reply has left the shared one.
   bool precedes_own_session = false;
@@ -134,6 +135,11 @@ class RelayedStream : public LocalReferenceCount<RelayedStream> {
   bool handle_item(const Item& item);
   // Sends the replies that wait for room. With `must_send_all`, it ignores the limits.
   std::size_t get_sending_client_count() const { return sending_clients_.size(); }
+  // Works like send_reply() for a small reply to a read with kMayBeLocal, which depends on `lsn`.
+  void send_unordered_reply(RequestTag tag, std::string_view reply, Lsn lsn) {
+    send_item({ItemType::kLocalReply, 0, tag, lsn, reply});
+    drop_reply();
+  }
   void send_backlogs(bool must_send_all = false);
   // Destroys the sessions and recorders that have ended. Call it outside of any turn. Returns false
   // if the whole stream has ended.
@@ -209,7 +215,7 @@ class RelayedStream : public LocalReferenceCount<RelayedStream> {
   bool receive_request(const Item& item);
   // Returns the whole request after its last part, and otherwise null.
   std::unique_ptr<RequestDetails> receive_part(RelayedClient& client, std::string_view part,
-                                               std::uint64_t following_bytes);
+                                               const RequestHeader& header);
   bool receive_event(const Item& item);
   bool receive_acknowledgement(const Item& item);
   bool receive_credit(const Item& item);

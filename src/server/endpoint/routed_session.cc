@@ -223,11 +223,15 @@ void RoutedSession::record_request() {
   if (!is_restored()) [[unlikely]] {
     if (--replay_count_ == 0) finish_restoring();
   } else if (!runs_.empty()) [[likely]] {
-    ExecutedRequest& request = executed_requests_.get_tail().emplace_back();
-    request.stamp = runs_[0].first_stamp++;
-    request.flags = executed_flags_ = recorder_->read_flags();
-    if (--runs_[0].request_count == 0) runs_.remove_prefix(1);
+    record_answer();
   }
+}
+
+void RoutedSession::record_answer() {
+  ExecutedRequest& request = executed_requests_.get_tail().emplace_back();
+  request.stamp = runs_[0].first_stamp++;
+  request.flags = executed_flags_ = recorder_->read_flags();
+  if (--runs_[0].request_count == 0) runs_.remove_prefix(1);
 }
 
 void RoutedSession::handle_blocking(std::string_view resend_bytes) {
@@ -323,6 +327,11 @@ void RoutedSession::send_frames() {
   }
   if (needs_close_) return destroy_connection();
   if (std::exchange(needs_drain_, false)) handler_.handle_output_drained();
+}
+
+bool RoutedSession::waits_for_output_credit() const {
+  return sent_bytes_ + output_.size() - credited_output_bytes_ >= kWindowBytes &&
+         connection_->find_endpoint_channel()->awaits_router_acknowledgement();
 }
 
 void RoutedSession::request_drain_notification() {

@@ -57,6 +57,13 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   void finish_request(const Failure* failure, std::size_t reply_begin);
   // Follows the previous call, once the reply mode and the tracker have advanced too.
   void record_request();
+  // Returns whether the input starts with a request that no other endpoint has got.
+  bool has_new_request() const { return !runs_.empty() && is_restored() && !runs_[0].is_resend; }
+  // The input's first request has its reply, or has been forwarded.
+  void record_answer();
+  // Returns whether a request waits for the acknowledgement of replies that the router will take
+  // only after its client has read earlier ones.
+  bool waits_for_output_credit() const;
 
   // ClientTransport
   std::size_t send_replies(shard::ReplyGate& gate) override;

@@ -173,6 +173,7 @@ void SessionRecorder::write_update(std::string& output) {
     ticket_ = std::move(ticket);
     ticket_.expiry_time = link_.get_host().read_unix_time() + (kTicketLifetime / 1ms);
     update_.ticket = link_.get_signer().sign_ticket(id_, ticket_);
+    update_.receiver_id = ticket_.tracking ? ticket_.tracking->receiver_id.value_or(0) : 0;
   }
   const std::size_t subscription_bytes = connection_.get_subscription_bytes();
   if (std::exchange(must_list_subscriptions_, false) || subscription_bytes != subscription_bytes_ ||

@@ -77,14 +77,18 @@ class ShardStream::Relay final : public EndpointStream::Listener {
   void handle_stream_space() override { owner_.wake_waiters(); }
 
   bool handle_reply(const StreamReply& reply) override {
-    EndpointChannel* const channel = streams_.find_channel(reply.tag);
-    return channel == nullptr || channel->handle_reply(owner_, reply);
+    if (EndpointChannel* channel = streams_.find_channel(reply.tag)) [[likely]] {
+      return channel->handle_reply(owner_, reply);
+    }
+    streams_.get_sender().handle_reply(owner_, reply);
+    return true;
   }
 
   void handle_reply_part(RequestTag tag, std::string_view part,
                          std::uint64_t following_bytes) override {
     if (EndpointChannel* channel = streams_.find_channel(tag))
-      channel->handle_reply_part(owner_, tag, part, following_bytes);
+      return channel->handle_reply_part(owner_, tag, part, following_bytes);
+    streams_.get_sender().handle_reply_part(tag, part, following_bytes);
   }
 
   void handle_progress(RequestTag tag, Progress progress,
@@ -94,16 +98,20 @@ class ShardStream::Relay final : public EndpointStream::Listener {
       if (tag == kWholeStreamTag) owner_.shared_running_time_ = owner_.running_time_;
     }
     if (EndpointChannel* channel = streams_.find_channel(tag))
-      channel->handle_progress(owner_, tag, progress, resolved_request);
+      return channel->handle_progress(owner_, tag, progress, resolved_request);
+    streams_.get_sender().handle_progress(tag, progress);
   }
 
   void handle_script_reads(RequestTag tag, const ScriptReads& reads, Lsn /*lsn*/) override {
     if (EndpointChannel* channel = streams_.find_channel(tag))
-      channel->handle_script_reads(owner_, tag, reads);
+      return channel->handle_script_reads(owner_, tag, reads);
+    streams_.get_sender().handle_script_reads(tag, reads);
   }
 
   void handle_stamp_floor(RequestTag tag, shard::Stamp floor) override {
-    if (EndpointChannel* channel = streams_.find_channel(tag)) channel->handle_stamp_floor(floor);
+    if (EndpointChannel* channel = streams_.find_channel(tag))
+      return channel->handle_stamp_floor(floor);
+    streams_.get_sender().handle_stamp_floor(tag, floor);
   }
 
   ShardStream& owner_;

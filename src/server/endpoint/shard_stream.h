@@ -40,6 +40,8 @@ class ShardStream {
   EndpointStream* find_accepting_stream() const { return accepting_stream_; }
   // Returns 0 while no stream is active.
   std::uint64_t get_attempt() const { return attempt_; }
+  // Counts the times that the shard has lost slots, which need not end its stream.
+  std::uint64_t get_slot_loss_count() const { return slot_loss_count_; }
   // Returns whether no stream has been active for as long as a request may wait, or since the
   // timeout of one.
   bool is_unavailable() const;
@@ -69,6 +71,12 @@ class ShardStream {
       list_context(index);
     }
   }
+  // Call this after end_request(). The shard stores the reply until it is acknowledged, so a large
+  // one counts as several.
+  void count_stored_reply(ContextIndex index, std::size_t reply_bytes) {
+    constexpr std::size_t kBytesPerReply = 4 * kKiB;
+    contexts_[index].reply_count += reply_bytes / kBytesPerReply;
+  }
   // A change of stream aborts a WATCH, so a voluntary one waits for a while.
   void record_watch();
 
@@ -81,6 +89,10 @@ class ShardStream {
   // The shard has gained slots, or lost some with requests. Its active stream drains, and the next
   // becomes active only when no shard's stream does.
   void handle_slot_move();
+  void handle_slot_loss() {
+    ++slot_loss_count_;
+    wake_waiters();
+  }
   // Another shard's relay on `node_name` is silent.
   void suspect_node(const std::string& node_name);
   // The origin of the context has ended, so the shard may forget it.
@@ -141,6 +153,7 @@ class ShardStream {
   Duration running_time_ = -1h;
   Duration shared_running_time_ = -1h;
   Duration watch_time_ = -1h;
+  std::uint64_t slot_loss_count_ = 0;
 };
 
 }  // namespace keelkv::server

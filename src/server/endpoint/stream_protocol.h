@@ -31,6 +31,9 @@ inline constexpr std::size_t kRequestOverheadBytes = 512;
 // those.
 inline constexpr std::size_t kMaxUncreditedReplyBytes = 2 * kKiB;
 
+// A resend with these bytes gets the stored reply if there is one, and has no effect otherwise.
+inline constexpr std::string_view kEmptyRequest = "*1\r\n$4\r\nPING\r\n";
+
 // Holds what the requests of many connections share.
 struct RequestContext {
   shard::OriginId origin_id = 0;
@@ -57,7 +60,7 @@ enum RequestFlags : std::uint16_t {
   kFollowsWatch = 1 << 1,
   kHasLostWatch = 1 << 2,        // The client's WATCH is invalid in any case.
   kFollowsFailedWrite = 1 << 3,  // The request is undone and refused if it publishes.
-  // The keys are in several slots, of which `slot` is the first. The request gets CROSSSLOT unless
+  // The keys are in several slots, of which `slot` is the first. The request is returned unless
   // the shard owns all slots, or has its receipt.
   kHasSeveralSlots = 1 << 4,
   // The request may execute twice. It has no receipt even if it stores a script, no receipt carries
@@ -68,6 +71,13 @@ enum RequestFlags : std::uint16_t {
   kIsSingleRead = 1 << 6,
   kFollowsSingleRead = 1 << 7,
   kHasTotalOrder = 1 << 8,  // The client's requests are ordered across all slots.
+  // A worker sends the request for no client. It has no user, and no pause or overload delays it.
+  kIsWorkerRequest = 1 << 9,
+  // The write has been on two stopped nodes and may be the cause, so it must not execute on the
+  // third. It gets the reply of its receipt, or UNCERTAIN.
+  kOnlySeeksReceipt = 1 << 10,
+  // The relay's copy may answer this single read. Its client sends no request before the reply.
+  kMayBeLocal = 1 << 14,
 };
 
 // Precedes the RESP bytes of a request: one command, or MULTI, a block's commands and EXEC.
@@ -113,6 +123,9 @@ enum class Progress : std::uint8_t {
   // The client's buffers exceed a limit of the primary. It gets no further reply, and the endpoint
   // must disconnect it.
   kAborted,
+  // It needs keys of other shards, and has had no effect. The primary drops it, the client's
+  // watches, and the client's later requests up to ClientEvent::kClose.
+  kReturned,
 };
 
 inline constexpr Duration kProgressInterval = 200ms;

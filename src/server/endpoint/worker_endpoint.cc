@@ -13,7 +13,8 @@ EndpointStreams::Options make_options(const NodeContext& node) {
   return {.node_name = node.self.name,
           .site = node.self.site,
           .origin_id = generate_random_integer(),
-          .request_timeout = node.configuration.server.write_timeout + kTimeoutMargin};
+          .request_timeout = node.configuration.server.write_timeout + kTimeoutMargin,
+          .has_local_reads = node.configuration.log.has_local_reads()};
 }
 
 }  // namespace

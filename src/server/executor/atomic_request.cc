@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "commands/command_context.h"
 #include "commands/command_error.h"
@@ -16,15 +15,6 @@ namespace keelkv::server {
 namespace {
 
 using commands::throw_error;
-
-// Returns whether `reply` says that a script did not run, or could not write, for a reason that is
-// outside the data. A resend may then succeed.
-bool is_refusal(std::string_view reply) {
-  constexpr std::array<std::string_view, 5> kPrefixes{
-      "-NOSCRIPT", "-OOM ", "-MIGRATING ", "-ERR Function not found", "-ERR ACL failure in script"};
-  return std::ranges::any_of(kPrefixes,
-                             [&](std::string_view prefix) { return reply.starts_with(prefix); });
-}
 
 // The methods throw CommandError only before they have written a reply.
 struct RequestRun {
@@ -75,16 +65,21 @@ struct RequestRun {
       const std::size_t position = reply.get_position();
       const bool is_omitted = is_omitted_from_token(spec, commands::TokenValue::kNewestVersion);
       if (is_omitted) earlier_replies += reply.get_bytes_since(reply_begin);
+      const std::uint32_t refusal_count = environment.get_script_refusal_count();
       environment.execute_nested_command(spec, arguments, &transaction);
       if (is_omitted) reply_begin = reply.get_position();
-      const std::string_view result = reply.get_bytes_since(position);
-      has_error |= request.is_block() ? is_refusal(result) : result.starts_with('-');
+      // A block stores the errors of its commands, unless their cause is outside the data.
+      has_error |= reply.has_error_at(position) &&
+                   (!request.is_block() || environment.get_script_refusal_count() != refusal_count);
     };
     if (!request.is_block()) execute(*request.spec, request.arguments);
     for (const QueuedCommand& command : request.block)
       execute(*command.spec, command.arguments.get());
     // An error that changed nothing leaves the token unused, so that EVAL may follow NOSCRIPT.
-    if (has_error && !transaction.has_requested_write(savepoint)) return;
+    if (has_error && !transaction.has_requested_write(savepoint) &&
+        request.remotely_written_keys.empty()) {
+      return;
+    }
     const std::int64_t lifetime_ms = 1000 * request.token->lifetime_seconds;
     std::string_view replies = reply.get_bytes_since(reply_begin);
     if (!earlier_replies.empty()) replies = earlier_replies.append(replies);

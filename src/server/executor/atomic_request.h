@@ -5,15 +5,14 @@
 #include <memory>
 #include <span>
 
-#include "commands/environment.h"
+#include "commands/command_context.h"
 #include "server/executor/command_queue.h"
 #include "server/executor/failure.h"
 #include "server/executor/idempotency_token.h"
 
 namespace keelkv::server {
 
-inline constexpr std::string_view kOutOfMemoryError =
-    "OOM command not allowed when used memory > 'maxmemory'.";
+using commands::kOutOfMemoryError;
 
 // Returns whether the command, such as CLIENT SETNAME, concerns its connection or the node that has
 // the connection. No rollback undoes it.
@@ -38,6 +37,8 @@ struct AtomicRequest {
   const TokenRequest* token = nullptr;
   // This owns `block`.
   const CommandQueue* queue = nullptr;
+  // Other shards have run commands of this request, which may have written these keys.
+  std::span<const std::string_view> remotely_written_keys = {};
 };
 
 // Represents the services that an AtomicRequest needs beyond those of its handlers.
@@ -56,6 +57,9 @@ class RequestEnvironment : public commands::Environment {
   // Works like check_watches(), for the TokenRequest::watched_key of a single command.
   virtual bool check_watched_key(store::Transaction& transaction, std::string_view key) = 0;
 
+  // The current command is about to run `request`, whose time limit then applies.
+  virtual void begin_inner_request(const AtomicRequest& /*request*/) {}
+
   virtual void record_token_replay() = 0;
   // A resend waits for the whole first execution, so the lifetime must count from the end of that.
   virtual UnixMilliseconds compute_token_deadline(store::Transaction& transaction,
@@ -63,8 +67,13 @@ class RequestEnvironment : public commands::Environment {
     return transaction.get_lifetime_start(lifetime_ms) + lifetime_ms;
   }
 
+  // While this is set, check_script_command() admits the keys of other shards.
+  void set_admits_foreign_keys(bool are_admitted) { admits_foreign_keys_ = are_admitted; }
+  bool admits_foreign_keys() const { return admits_foreign_keys_; }
+
   // The failure of the current request is null while its outcome is kExecuted.
   void set_failure(Failure failure) { failure_ = std::make_unique<Failure>(std::move(failure)); }
+  const Failure* find_failure() const { return failure_.get(); }
   std::unique_ptr<Failure> take_failure() { return std::move(failure_); }
   void record_refusal(Outcome outcome, std::string_view error) final {
     set_failure({outcome, std::string(error)});
@@ -79,6 +88,7 @@ class RequestEnvironment : public commands::Environment {
 
  private:
   std::unique_ptr<Failure> failure_;
+  bool admits_foreign_keys_ = false;
 };
 
 // Returns the error of EXEC if the user has lost a permission since the commands were queued.

@@ -27,18 +27,23 @@ BlockedCommand::BlockedCommand(Session& session, const commands::CommandSpec& sp
                      : OwnedArguments(request.replacement_arguments)),
       keys_(request.keys),
       slot_(slot),
-      has_replaced_arguments_(!request.replacement_arguments.empty()) {
+      has_replaced_arguments_(!request.replacement_arguments.empty()),
+      is_secondary_(request.is_secondary) {
   PortExecutor& port = session.get_port_executor();
   const bool has_timeout = request.timeout_ms > 0 && request.timeout_ms < kMaxTimeoutMilliseconds;
   position_ = port.get_blocked_commands().add_command(
-      *this, get_blocking_kind(spec), keys_.get(),
+      *this, get_blocking_kind(request.awaiting_command ? *request.awaiting_command : spec),
+      keys_.get(),
       has_timeout ? port.read_clock() + request.timeout_ms * 1ms : MonotonicTime::max());
+  if (is_secondary_) port.get_blocked_commands().add_secondary_count(1);
   port.schedule_next_timeout();
   port.update_key_observer();
 }
 
 BlockedCommand::~BlockedCommand() {
-  session_.get_port_executor().get_blocked_commands().remove_command(position_, keys_.get());
+  BlockingRegistry& registry = session_.get_port_executor().get_blocked_commands();
+  registry.remove_command(position_, keys_.get());
+  if (is_secondary_) registry.add_secondary_count(-1);
 }
 
 // The null reply states that the keys are empty, so it has to pass the gate like any read.

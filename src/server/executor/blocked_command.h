@@ -50,6 +50,7 @@ class BlockedCommand {
   const OwnedArguments keys_;
   const std::optional<Slot> slot_;
   const bool has_replaced_arguments_;
+  const bool is_secondary_;
   BlockingRegistry::Position position_;
   bool has_timed_out_ = false;
   bool needs_retry_ = false;

@@ -77,10 +77,12 @@ void BlockingRegistry::schedule_all_retries() {
 }
 
 MonotonicTime BlockingRegistry::get_next_deadline() const {
-  return deadlines_.empty() ? MonotonicTime::max() : deadlines_.begin()->first.first;
+  return std::min(claims_.get_next_deadline(),
+                  deadlines_.empty() ? MonotonicTime::max() : deadlines_.begin()->first.first);
 }
 
 void BlockingRegistry::expire_commands(MonotonicTime now) {
+  claims_.expire_claims(now, [this](std::string_view key) { mark_key_ready(key); });
   while (get_next_deadline() <= now) deadlines_.extract(deadlines_.begin()).mapped()->time_out();
 }
 

@@ -13,6 +13,7 @@
 #include <tuple>
 
 #include "base/clock.h"
+#include "server/executor/element_claims.h"
 
 namespace keelkv::server {
 
@@ -37,10 +38,14 @@ class BlockingRegistry {
                        MonotonicTime deadline);
   void remove_command(const Position& position, std::span<const std::string_view> keys);
   std::size_t get_command_count() const { return command_count_; }
+  // See BlockingRequest::is_secondary.
+  void add_secondary_count(int difference) { secondary_count_ += difference; }
+  std::size_t get_secondary_count() const { return secondary_count_; }
   std::size_t count_keys() const;
   std::size_t count_keys(Kind kind) const;
   bool is_empty() const { return waiters_.empty(); }
 
+  ElementClaims& get_claims() { return claims_; }
   void mark_key_ready(std::string_view key);
   bool has_ready_keys() const { return !ready_keys_.empty(); }
 
@@ -50,7 +55,7 @@ class BlockingRegistry {
                         std::optional<MonotonicTime> arrival_time);
   void schedule_all_retries();
 
-  // Returns MonotonicTime::max() if no command has a timeout.
+  // Returns MonotonicTime::max() if no command has a timeout, and no element a claim.
   MonotonicTime get_next_deadline() const;
   void expire_commands(MonotonicTime now);
 
@@ -64,8 +69,10 @@ class BlockingRegistry {
   std::set<std::string_view> ready_key_set_;  // Points into `ready_keys_`.
   std::map<WaiterId, BlockedCommand*> waiters_;
   std::map<std::pair<MonotonicTime, std::uint64_t>, BlockedCommand*> deadlines_;
+  ElementClaims claims_;
   std::uint64_t last_sequence_ = 0;
   std::size_t command_count_ = 0;
+  std::size_t secondary_count_ = 0;
 };
 
 }  // namespace keelkv::server

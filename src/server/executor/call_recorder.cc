@@ -24,10 +24,19 @@ bool wraps_other_command(commands::Arguments arguments) {
          data_commands.resolve_command(arguments.subspan(index)) == nullptr;
 }
 
+// Such a request has a binary header, and then any commands of the client.
+bool is_transaction_message(const commands::CommandSpec& spec) {
+  return commands::is_scoped_request(spec) && !spec.name.ends_with("-slots");
+}
+
 // The arguments of a command flagged kSkipSlowLog can hold a password. A scoped request
 // appears as the client's command.
 commands::Arguments hide_secrets(const commands::CommandSpec& spec, commands::Arguments arguments) {
-  if (commands::is_scoped_request(spec)) return arguments.subspan(commands::kScopedCommandIndex);
+  if (commands::is_scoped_request(spec)) {
+    if (!is_transaction_message(spec)) return arguments.subspan(commands::kScopedCommandIndex);
+    const bool has_command = arguments.size() >= 5 && !commands::is_keyword(arguments[3], "auth");
+    return arguments.subspan(has_command ? 3 : 0, 2);
+  }
   const bool may_have_password = spec.has_flag(commands::kSkipSlowLog) ||
                                  (spec.name == "idempotent" && wraps_other_command(arguments));
   return may_have_password ? arguments.first(1) : arguments;
@@ -91,7 +100,7 @@ void CallRecorder::add_log_entries(const commands::CommandSpec& spec, commands::
 void CallRecorder::report_to_monitors(const commands::CommandSpec& spec,
                                       commands::Arguments arguments,
                                       const ClientInfo& client) const {
-  if (spec.has_flag(commands::kAdmin)) return;
+  if (spec.has_flag(commands::kAdmin) || is_transaction_message(spec)) return;
   const auto time = std::chrono::system_clock::now().time_since_epoch();
   std::string line = fmt::format("{}.{:06} [0 {}]", time / 1s, time % 1s / 1us, client.address);
   for (const std::string_view argument : hide_secrets(spec, arguments)) {

@@ -11,6 +11,7 @@ namespace keelkv::server {
 
 using commands::Arguments;
 using commands::CommandSpec;
+using commands::ScriptDenial;
 
 namespace {
 
@@ -52,34 +53,52 @@ std::optional<std::string> ClientEnvironment::check_permissions(const CommandSpe
   return session_.check_permissions(spec, arguments);
 }
 
-std::optional<std::string> ClientEnvironment::check_script_command(const CommandSpec& spec,
-                                                                   Arguments arguments) {
-  if (const auto error = check_permissions(spec, arguments)) {
-    return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
+std::optional<ScriptDenial> ClientEnvironment::check_script_command(const CommandSpec& spec,
+                                                                    Arguments arguments) {
+  using enum ScriptDenial::Cause;
+  const std::optional<std::string> denial = check_permissions(spec, arguments);
+  if (spec.is_audited) [[unlikely]] {
+    session_.get_audit_record().add_command(spec, arguments, "script", denial.has_value());
   }
-  if (const auto error = check_nested_command(session_, spec, arguments))
-    return fmt::format("{}:{}", commands::kNonLocalKeyError, error->substr(error->find(' ')));
+  if (denial) {
+    return ScriptDenial{kPermission,
+                        "ERR ACL failure in script: " + denial->substr(denial->find(' ') + 1)};
+  }
+  if (const auto error = check_nested_command(session_, spec, arguments)) {
+    return ScriptDenial{kNonLocalKey, fmt::format("{}:{}", commands::kNonLocalKeyError,
+                                                  error->substr(error->find(' ')))};
+  }
   if (covers_keyspace(spec) && !move_checker_.admit_keyspace_call()) {
     get_shard().get_command_runner().set_postponed_request({});  // This undoes earlier writes.
-    return std::string(kMissedMoveError);
+    return ScriptDenial{kPortState, std::string(kMissedMoveError)};
   }
   const auto is_admitted = [&](std::optional<Slot> slot) {
+    if (get_shard().has_record_observer()) [[unlikely]] {
+      has_left_slot_ |= slot != session_.find_independent_slot() ||
+                        !commands::uses_only_declared_keys(spec, arguments);
+    }
     const auto access = spec.has_flag(kWriteFlags) ? shard::Access::kWrite : shard::Access::kRead;
     return get_shard().get_command_runner().admit_script_command({access, slot}) ==
            shard::Admission::kExecute;
   };
   const auto is_key_admitted = [&](std::uint32_t index) {
     const Slot slot = get_key_slot(arguments[index]);
+    if (!get_shard().get_slot_ownership().is_owned(slot)) {
+      // This undoes the whole request, which the endpoint repeats as a transaction across shards.
+      if (session_.is_endpoint_session() && !admits_foreign_keys())
+        get_shard().get_command_runner().set_postponed_request({.slot = slot});
+      return admits_foreign_keys();
+    }
     return !port_.get_locator().is_unverified(slot) && is_admitted(slot);
   };
   // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
   if ((spec.handler != nullptr && !spec.has_keys() && !is_admitted(std::nullopt)) ||
       !std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
-    return std::string(commands::kNonLocalKeyError);
+    return ScriptDenial{kNonLocalKey, std::string(commands::kNonLocalKeyError)};
   }
   if (spec.handler != nullptr && spec.has_keys() && must_refuse_keys()) {
     record_refusal(Outcome::kUnavailable, kNotPrimaryError);
-    return std::string(kNotPrimaryError);
+    return ScriptDenial{kPortState, std::string(kNotPrimaryError)};
   }
   port_.get_recorder().add_nested_call(spec, {});
   if (script_reads_) script_reads_->add_command(spec, arguments);

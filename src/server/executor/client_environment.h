@@ -25,6 +25,9 @@ class ClientEnvironment final : public RequestEnvironment {
   MoveChecker& get_move_checker() { return move_checker_; }
 
   bool is_in_nested_command() const { return is_in_nested_command_; }
+  bool exchange_in_nested_command(bool is_nested) {
+    return std::exchange(is_in_nested_command_, is_nested);
+  }
   // Marks the start of the messages that discard_command_messages() drops.
   void begin_command_messages() {
     first_command_message_index_ = port_.get_outbox().get_message_count();
@@ -60,6 +63,9 @@ class ClientEnvironment final : public RequestEnvironment {
   }
   // Drops everything that a request has left here and in the port, after its transaction is undone.
   void discard_attempt();
+  // Returns whether a script has used more than Session::find_independent_slot() since the last
+  // call. It counts only while the shard has a record observer.
+  bool take_slot_departure() { return std::exchange(has_left_slot_, false); }
   // The handler has made such a request if it wants to block.
   bool has_blocking_request() const { return blocking_request_ != nullptr; }
   std::unique_ptr<commands::BlockingRequest> take_blocking_request() {
@@ -77,8 +83,8 @@ class ClientEnvironment final : public RequestEnvironment {
                               std::string_view key) override;
   bool request_blocking(commands::BlockingRequest request) override;
   bool is_blocking_retry() const override;
-  std::optional<std::string> check_script_command(const commands::CommandSpec& spec,
-                                                  commands::Arguments arguments) override;
+  std::optional<commands::ScriptDenial> check_script_command(
+      const commands::CommandSpec& spec, commands::Arguments arguments) override;
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) override;
   bool is_memory_limit_reached() const override { return port_.get_available_memory_bytes() == 0; }
@@ -104,6 +110,7 @@ class ClientEnvironment final : public RequestEnvironment {
   PortExecutor& port_;
   resp::ReplyWriter& reply_;
   bool is_in_nested_command_ = false;
+  bool has_left_slot_ = false;
   std::size_t first_command_message_index_ = 0;
   std::unique_ptr<ScriptReads> script_reads_;
   std::unique_ptr<commands::BlockingRequest> blocking_request_;

@@ -25,6 +25,7 @@ struct CommandQueue : std::enable_shared_from_this<CommandQueue> {
           std::exchange(slot, command_slot).value_or(*command_slot) != *command_slot;
     }
     flags |= spec.flags;
+    has_audited_command |= spec.is_audited;
     commands.push_back({&spec, OwnedArguments(arguments)});
     memory_bytes += commands.back().arguments.get_memory_bytes();
   }
@@ -38,6 +39,7 @@ struct CommandQueue : std::enable_shared_from_this<CommandQueue> {
   bool has_hidden_refusal = false;
   bool has_visible_error = false;
   bool has_several_slots = false;
+  bool has_audited_command = false;
 };
 
 }  // namespace keelkv::server

@@ -32,8 +32,9 @@ DetachedEnvironment::DetachedEnvironment(ClientEnvironment& client, OffloadThrea
       is_memory_limit_reached_(client.is_memory_limit_reached()),
       log_space_level_(client.get_log_space_level()),
       client_(&client),
-      user_(*client.get_session().get_user()),
       reply_(reply_buffer_, client.get_reply().get_protocol()) {
+  // Only the release of a transaction's part has no user, and it checks no permissions.
+  if (const User* user = client.get_session().get_user()) user_.emplace(*user);
   set_remaining_work(kWorkPerLimitCheck);
 }
 
@@ -55,13 +56,18 @@ std::vector<Message> DetachedEnvironment::take_messages() {
 void DetachedEnvironment::run_request(const AtomicRequest& request,
                                       store::Transaction& transaction) {
   check_limits();
-  has_time_limit_ = request.has_time_limit();
+  begin_inner_request(request);
   if (request.is_single_command()) {
     notify_client([](ClientEnvironment& client) { client.begin_command_messages(); });
     run_handler(*request.spec, request.arguments, transaction);
   } else {
     run_atomic_request(request, transaction, reply_, *this);
   }
+}
+
+void DetachedEnvironment::begin_inner_request(const AtomicRequest& request) {
+  has_time_limit_ = request.has_time_limit();
+  is_running_block_ = request.is_block();
 }
 
 void DetachedEnvironment::run_handler(const CommandSpec& spec, Arguments arguments,
@@ -159,13 +165,15 @@ std::optional<std::string> DetachedEnvironment::check_permissions(const CommandS
 }
 
 // The client decides every case that the copies do not plainly allow.
-std::optional<std::string> DetachedEnvironment::check_script_command(const CommandSpec& spec,
-                                                                     Arguments arguments) {
+std::optional<commands::ScriptDenial> DetachedEnvironment::check_script_command(
+    const CommandSpec& spec, Arguments arguments) {
   const auto is_key_admitted = [&](std::uint32_t index) {
+    const Slot slot = get_key_slot(arguments[index]);
     return !must_refuse_keys_ && !may_have_unverified_slots_ &&
-           slots_.is_admitted(get_key_slot(arguments[index]), spec.may_write());
+           (slots_.is_admitted(slot, spec.may_write()) ||
+            (admits_foreign_keys() && !slots_.is_owned(slot)));
   };
-  std::optional<std::string> error;
+  std::optional<commands::ScriptDenial> denial;
   if (spec.has_keys() && !user_->check_request(spec, arguments) &&
       std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
     notify_client([&spec](ClientEnvironment& client) {
@@ -173,10 +181,13 @@ std::optional<std::string> DetachedEnvironment::check_script_command(const Comma
     });
     if (records_script_reads_) script_reads_.add_command(spec, arguments);
   } else {
-    call_client(
-        [&](ClientEnvironment& client) { error = client.check_script_command(spec, arguments); });
+    call_client([&](ClientEnvironment& client) {
+      client.set_admits_foreign_keys(admits_foreign_keys());
+      denial = client.check_script_command(spec, arguments);
+      client.set_admits_foreign_keys(false);
+    });
   }
-  return error;
+  return denial;
 }
 
 void DetachedEnvironment::use_session(absl::FunctionRef<void(Environment&)> action) {

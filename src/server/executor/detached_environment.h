@@ -47,6 +47,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::vector<Message> take_messages();
   // The request's thread may call this too. The result lacks pending keyspace events.
   const std::vector<Message>& get_messages() const { return messages_; }
+  bool is_running_block() const { return is_running_block_; }
 
   // --- On the other thread ---
 
@@ -68,8 +69,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                               std::string_view key) override;
   bool request_blocking(commands::BlockingRequest request) override;
   bool is_blocking_retry() const override { return is_blocking_retry_; }
-  std::optional<std::string> check_script_command(const commands::CommandSpec& spec,
-                                                  commands::Arguments arguments) override;
+  std::optional<commands::ScriptDenial> check_script_command(
+      const commands::CommandSpec& spec, commands::Arguments arguments) override;
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) override;
   bool is_memory_limit_reached() const override { return is_memory_limit_reached_; }
@@ -84,6 +85,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                               store::Transaction* transaction) override;
   bool check_watches(store::Transaction& transaction) override;
   bool check_watched_key(store::Transaction& transaction, std::string_view key) override;
+  void begin_inner_request(const AtomicRequest& request) override;
   void record_token_replay() override;
   UnixMilliseconds compute_token_deadline(store::Transaction& transaction,
                                           std::int64_t lifetime_ms) override;
@@ -137,6 +139,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   // EXEC has checked the block's commands for the user from before its AUTH or HELLO.
   bool has_authenticated_ = false;
   bool has_time_limit_ = false;
+  bool is_running_block_ = false;
   std::optional<MonotonicTime> deadline_;  // The first check of the limits sets this.
   bool is_in_client_call_ = false;
   bool is_in_nested_command_ = false;

@@ -128,6 +128,18 @@ void ForkedClientRequest::execute(store::Transaction& transaction) {
     nested_calls_.clear();
   }
   growth_bytes_ = transaction.get_size_change().growth_bytes;
+  has_written_ = transaction.has_requested_write();
+}
+
+shard::SpaceDecision ForkedClientRequest::reserve_receipt_space() {
+  using enum shard::SpaceDecision;
+  Session* const session = port_.find_session(session_id_);
+  if (session == nullptr || !has_written_) return kGranted;
+  ReplyDecision decision = session->get_executor().get_reply_guard().check_reply(
+      request_.get(), reply_buffer_, /*effects_bytes=*/0, resources_.get_reserved_bytes());
+  receipt_refusal_ = std::move(decision.refusal);
+  if (receipt_refusal_) return kOutOfMemory;
+  return decision.must_wait ? kPending : kGranted;
 }
 
 void ForkedClientRequest::execute_nested_command(const CommandSpec& spec, Arguments arguments,
@@ -199,7 +211,7 @@ void ForkedClientRequest::report_execution() {
 void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) {
   using enum shard::ForkOutcome;
   Session* const session = port_.find_session(session_id_);
-  std::optional<Failure> failure = resources_.find_failure();
+  std::optional<Failure> failure = receipt_refusal_ ? receipt_refusal_ : resources_.find_failure();
   if (outcome == kElementTooLarge) {
     failure = make_rejection(fmt::format(
         "ERR an element of the result exceeds the limit of {} bytes; nothing was changed",

@@ -42,6 +42,7 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   shard::SpaceDecision reserve_space(const shard::SpaceUsage& usage) override {
     return resources_.reserve_space(usage);
   }
+  shard::SpaceDecision reserve_receipt_space() override;
   bool is_abandoned() override;
   void extend_commit(store::Transaction& transaction) override;
   bool is_cancelled() const override;
@@ -86,6 +87,7 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   const commands::CommandTable& command_table_;
   const MonotonicTime start_time_;
   bool is_abandoned_ = false;
+  std::optional<Failure> receipt_refusal_;
 
   // The worker uses these only after execute() has returned.
   std::string reply_buffer_;
@@ -94,6 +96,7 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   std::size_t first_command_event_index_ = 0;
   std::vector<NestedCall> nested_calls_;
   bool has_replayed_token_ = false;
+  bool has_written_ = false;
   std::int64_t growth_bytes_ = 0;
 };
 

@@ -131,6 +131,15 @@ store::KeyName make_token_key(std::string_view token) {
           std::string(hash.begin(), hash.begin() + kTokenHashBytes)};
 }
 
+store::Key open_stored_token(store::Transaction& transaction, const store::KeyName& key,
+                             std::string_view name) {
+  const Slot slot = key.table - store::kFirstTokenTable;
+  const store::Key hashed = transaction.open_token(slot, key.name);
+  if (hashed.exists()) return hashed;
+  const store::Key unhashed = transaction.open_token(slot, name);
+  return unhashed.get_string().starts_with(char{TokenValue::kUnhashedVersion}) ? unhashed : hashed;
+}
+
 std::optional<TokenReference> TokenReference::decode(std::string_view name) {
   if (name.size() != kNameBytes) return std::nullopt;
   ByteReader reader(name);
@@ -153,13 +162,8 @@ IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const Atomic
       protocol_(std::to_underlying(protocol)) {}
 
 std::optional<TokenValue> IdempotencyToken::find_reply() const {
-  store::Key key = open_key(key_.name);
-  if (!key.exists()) {
-    key = open_key(request_.token->name);
-    if (!key.exists() || !key.get_string().starts_with(char{TokenValue::kUnhashedVersion})) {
-      return std::nullopt;
-    }
-  }
+  const store::Key key = open_stored_token(transaction_, key_, request_.token->name);
+  if (!key.exists()) return std::nullopt;
   const TokenValue value = TokenValue::decode(key.get_string());
   if (value.protocol == TokenValue::kInvalidatedProtocol) {
     throw_error(
@@ -185,18 +189,20 @@ std::optional<TokenValue> IdempotencyToken::find_reply() const {
 
 void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds deadline) const {
   if (!request_.token->stores_reply || reach_injection_point("bug_forget_token")) return;
-  store::Key key = open_key(key_.name);
   constexpr std::uint8_t version = TokenValue::kNewestVersion;
   const Slot slot = key_.table - store::kFirstTokenTable;
+  store::Key key = transaction_.open_token(slot, key_.name);
   TokenScope keys;
   std::map<Slot, TokenScope> keys_of_other_slots;
-  visit_written_keys(transaction_.get_effects(), [&](std::string_view name) {
+  const auto add_written_key = [&](std::string_view name) {
     const Slot key_slot = get_key_slot(name);
     // A fork writes only declared keys, but renames its results from temporary names in any slot.
     if (key_slot != slot && transaction_.is_fork()) return;
     keys.add_key(name);
     if (key_slot != slot) keys_of_other_slots[key_slot].add_key(name);
-  });
+  };
+  visit_written_keys(transaction_.get_effects(), add_written_key);
+  std::ranges::for_each(request_.remotely_written_keys, add_written_key);
   if (keys.key_hashes.empty()) keys = compute_declared_scope(request_);
   const std::string scope = keys.encode(version);
   const TokenValue value{version, protocol_, compute_fingerprint(request_, version), scope, reply};
@@ -204,15 +210,10 @@ void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds dead
   if (keys_of_other_slots.empty()) return;
   const std::string reference_name = TokenReference{key_.name, slot}.encode();
   for (const auto& [other_slot, other_keys] : keys_of_other_slots) {
-    store::Key reference = transaction_.open_token(other_slot, reference_name);
-    transaction_.set_string(
-        reference, TokenValue{.version = version, .scope = other_keys.encode(version)}.encode(),
-        deadline);
+    transaction_.write_token(
+        other_slot, reference_name,
+        TokenValue{.version = version, .scope = other_keys.encode(version)}.encode(), deadline);
   }
-}
-
-store::Key IdempotencyToken::open_key(std::string_view name) const {
-  return transaction_.open_token(key_.table - store::kFirstTokenTable, name);
 }
 
 }  // namespace keelkv::server

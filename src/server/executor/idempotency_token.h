@@ -43,6 +43,10 @@ bool is_omitted_from_token(const commands::CommandSpec& spec, std::uint8_t versi
 // Returns the key of a token, whose name is a hash of `token`. Version 1 used `token` itself.
 store::KeyName make_token_key(std::string_view token);
 
+// Opens the token `name`, whose make_token_key() is `key`. The result may refer to either argument.
+store::Key open_stored_token(store::Transaction& transaction, const store::KeyName& key,
+                             std::string_view name);
+
 // A script can write keys of other slots than its token's. Each such slot gets a reference to the
 // token, so that a repair of that slot finds it. Its name is that of the token and the token's
 // slot.
@@ -68,8 +72,6 @@ class IdempotencyToken {
   void store_reply(std::string_view reply, UnixMilliseconds deadline) const;
 
  private:
-  store::Key open_key(std::string_view name) const;
-
   store::Transaction& transaction_;
   const AtomicRequest& request_;
   const store::KeyName key_;

@@ -49,6 +49,8 @@ class LargeRequest : public std::enable_shared_from_this<LargeRequest> {
 
   // `buffer` ends with a valid request, which starts at `offset`.
   LargeRequest(std::string buffer, std::size_t offset, MemoryBudget* budget);
+  // Keeps memory for the copy that forwarding the request will make.
+  void reserve_copy() { buffer_memory_.resize(2 * buffer_.size()); }
 
   // Runs on any thread, before the methods below. Returns false if there is no memory for it.
   [[nodiscard]] bool parse(const commands::CommandTable& table);

@@ -5,10 +5,13 @@
 #include "base/bytes.h"
 #include "commands/argument_parsing.h"
 #include "commands/help.h"
+#include "commands/incomplete_slot.h"
 #include "server/executor/client_environment.h"
 #include "store/database_state.h"
+#include "store/decision_hash.h"
 #include "store/keyspace_reader.h"
 #include "store/migrating_slots.h"
+#include "store/part_locks.h"
 
 namespace keelkv::server {
 namespace {
@@ -95,6 +98,12 @@ class SlotEntry {
         key, fmt::format("{}{}{}", kEntryPrefix, get_bytes(header_.emplace(header)), origin));
   }
 
+  // Removes the origin of an incomplete slot of the requested migration.
+  void allow_reads() {
+    if (has_requested_migration() && is_slot_incomplete(context_.transaction, slot_))
+      write_entry(Header(*header_), {});
+  }
+
   void write_reply() const {
     if (!header_) return context_.reply.write_null_array();
     context_.reply.write_array_header(2);
@@ -112,7 +121,8 @@ class SlotEntry {
     store::Transaction& transaction = context_.transaction;
     if (store::KeyspaceReader(transaction).count_keys_in_slot(slot_) == 0 && !has_tokens()) return;
     const std::string control(transaction.open_token(slot_, kControlEntryName).get_string());
-    transaction.delete_slots({slot_, slot_});
+    transaction.delete_keys({slot_, slot_});
+    store::delete_tokens_except_decisions(transaction, {slot_, slot_});
     if (control.empty()) return;
     store::Key key = transaction.open_token(slot_, kControlEntryName);
     transaction.set_string(key, control);
@@ -317,6 +327,8 @@ void execute_begin(CommandContext& context) {
   if (has_ended(transaction, context.arguments[kMigrationIdIndex]))
     throw_error("FENCED migration {} has ended", migration_id);
   if (accepts_keys) check_restore_permissions(context);
+  // The release of a transaction's part would write during the migration.
+  store::PartLocks(transaction).wait_for_all_locks();
   if (const std::uint64_t key_count = store::KeyspaceReader(transaction).count_keys();
       key_count > 0 && !accepts_keys) {
     throw_error("ERR a live migration needs an empty cluster, but a shard has {} keys", key_count);
@@ -393,6 +405,10 @@ void execute_libraries(CommandContext& context) {
 }
 
 void execute_end(CommandContext& context) {
+  if (is_keyword(context.arguments.back(), "prepare")) {
+    SlotEntry(context).allow_reads();
+    return context.reply.write_ok();
+  }
   const bool discards_keys = is_keyword(context.arguments.back(), "discard");
   if (!discards_keys && !is_keyword(context.arguments.back(), "keep")) throw_syntax_error();
   parse_number(context, kMigrationIdIndex);
@@ -430,7 +446,7 @@ constexpr std::array kCommands{
     make_row("migration|libraries", 6, kFlags | kWrite, kSubcommandKey, execute_libraries,
              "key id epoch payload"),
     mark_as_deleting(make_row("migration|end", 5, kFlags | kWrite, kSubcommandKey, execute_end,
-                              "key id (KEEP | DISCARD)")),
+                              "key id (PREPARE | KEEP | DISCARD)")),
     make_help_command("migration|help", 0),
 };
 

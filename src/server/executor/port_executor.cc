@@ -1,6 +1,9 @@
 #include "server/executor/port_executor.h"
 
 #include "base/injection.h"
+#include "server/cross_shard/decision_timer.h"
+#include "server/cross_shard/participant.h"
+#include "server/local_reads/local_reads.h"
 #include "server/session.h"
 
 namespace keelkv::server {
@@ -19,7 +22,12 @@ PortExecutor::PortExecutor(const ExecutorContext& context, control::CopyAddress 
       outbox_(context.settings, subscriptions_),
       recorder_(context.settings, context.commands.get_commands().size()),
       hot_keys_(now),
-      load_sampler_(now) {}
+      load_sampler_(now),
+      participant_(std::make_unique<cross_shard::Participant>(*this)),
+      decision_timer_(std::make_unique<cross_shard::DecisionTimer>(*this)),
+      local_reads_(std::make_unique<LocalReads>(*this)) {}
+
+PortExecutor::~PortExecutor() = default;
 
 void PortExecutor::set_shard(shard::Shard* shard) {
   demotion_time_ = MonotonicTime::min();
@@ -27,6 +35,7 @@ void PortExecutor::set_shard(shard::Shard* shard) {
   primary_streams_.close_streams();
   feeds_.close_feeds();
   gateway_.handle_copy_change();
+  local_reads_->handle_copy_loss();
   if (find_shard() != nullptr) {
     find_shard()->set_key_observer(nullptr);
     find_shard()->set_offload_runner(nullptr);
@@ -42,6 +51,7 @@ void PortExecutor::set_shard(shard::Shard* shard) {
     });
   }
   locator_.set_shard(shard);
+  local_reads_->handle_new_copy();
   is_primary_ = false;
   watches_.invalidate_all_keys();
   tracking_.handle_discontinuity();
@@ -52,7 +62,10 @@ void PortExecutor::handle_shard_state_change() {
   offloader_.cancel_if_outdated();
   const bool was_primary = std::exchange(is_primary_, get_role() == shard::Role::kPrimary);
   if (was_primary && !is_primary_) demotion_time_ = read_clock();
+  if (is_primary_ && !was_primary) participant_->start_timer();
+  if (is_primary_) decision_timer_->start();
   feeds_.update_role();
+  local_reads_->handle_state_change();
   // Keys change without notice in a rollback, and while their slot is in another shard.
   watches_.invalidate_all_keys();
   tracking_.handle_discontinuity();
@@ -116,9 +129,11 @@ void PortExecutor::update_key_observer() {
 }
 
 void PortExecutor::schedule_next_timeout() {
-  const MonotonicTime time = std::min(
-      {pause_.get_deadline(), blocked_commands_.get_next_deadline(), offloader_.get_next_deadline(),
-       tracking_.get_next_deadline(), gateway_.get_next_deadline()});
+  const MonotonicTime time =
+      std::min({pause_.get_deadline(), blocked_commands_.get_next_deadline(),
+                offloader_.get_next_deadline(), tracking_.get_next_deadline(),
+                gateway_.get_next_deadline(), participant_->get_next_deadline(),
+                decision_timer_->get_next_deadline(), local_reads_->get_next_deadline()});
   if (time != MonotonicTime::max()) schedule_deferred_work_at(time);
 }
 
@@ -128,8 +143,11 @@ void PortExecutor::run_deferred_work() {
   if (offloader_.get_next_deadline() <= now) offloader_.wake_waiting_clients();
   blocked_commands_.expire_commands(now);
   if (tracking_.has_trackers()) tracking_.send_invalidations();
+  participant_->resolve_old_locks(now);
+  decision_timer_->deliver_old_decisions(now);
   primary_streams_.update_streams();
   gateway_.update_stream();
+  local_reads_->update(now);
   schedule_next_timeout();
   if (!ungated_messages_.empty()) send_messages(std::exchange(ungated_messages_, {}));
   if (std::exchange(must_serve_all_blocked_, false)) blocked_commands_.schedule_all_retries();

@@ -35,8 +35,15 @@
 
 namespace keelkv::server {
 
+namespace cross_shard {
+class DecisionTimer;
+class Participant;
+}  // namespace cross_shard
+
 class ClientConnection;
+class EndpointStreams;
 class FanOutRegistry;
+class LocalReads;
 class RequestScheduler;
 class Session;
 struct BufferTotals;
@@ -72,7 +79,7 @@ class PortExecutor : private store::KeyObserver {
   PortExecutor(const ExecutorContext& context, control::CopyAddress self, MonotonicTime now);
   PortExecutor(const PortExecutor&) = delete;
   PortExecutor& operator=(const PortExecutor&) = delete;
-  ~PortExecutor() override = default;
+  ~PortExecutor() override;
 
   // The offload thread calls this too.
   virtual MonotonicTime read_clock() const = 0;
@@ -134,6 +141,8 @@ class PortExecutor : private store::KeyObserver {
 
   RequestOffloader& get_offloader() { return offloader_; }
   commands::ScriptEngine& get_script_engine() { return script_engine_; }
+  cross_shard::Participant& get_participant() { return *participant_; }
+  cross_shard::DecisionTimer& get_decision_timer() { return *decision_timer_; }
   KnownScripts& get_known_scripts() { return known_scripts_; }
 
   // --- Sessions ---
@@ -201,11 +210,14 @@ class PortExecutor : private store::KeyObserver {
 
   Gateway& get_gateway() { return gateway_; }
   PrimaryStreams& get_primary_streams() { return primary_streams_; }
+  LocalReads& get_local_reads() { return *local_reads_; }
   FeedSenders& get_feeds() { return feeds_; }
   // An endpoint implements this; see EndpointFeeds::prepare_request().
   virtual bool prepare_feeds(std::uint64_t /*session_id*/, const ClientRequest& /*request*/) {
     return true;
   }
+  // Returns the streams of the port's worker, if it has any.
+  virtual EndpointStreams* find_endpoint_streams() { return nullptr; }
   // Returns the link to this shard's copy on `node_name`, or null while there is none.
   virtual Link* find_link(const std::string& node_name) = 0;
 
@@ -271,6 +283,8 @@ class PortExecutor : private store::KeyObserver {
   commands::ScriptEngine script_engine_;
   ScriptStatistics script_statistics_;
   KnownScripts known_scripts_;
+  const std::unique_ptr<cross_shard::Participant> participant_;
+  const std::unique_ptr<cross_shard::DecisionTimer> decision_timer_;
   RequestOffloader offloader_{*this};
   AclLog acl_log_;
   std::optional<io::Endpoint> successor_;
@@ -280,6 +294,7 @@ class PortExecutor : private store::KeyObserver {
   bool must_serve_all_blocked_ = false;
   bool is_primary_ = false;
   MonotonicTime demotion_time_ = MonotonicTime::min();
+  const std::unique_ptr<LocalReads> local_reads_;
   Gateway gateway_{*this};
   PrimaryStreams primary_streams_{*this};
   FeedSenders feeds_{*this};

@@ -79,6 +79,11 @@ class RequestOffloader::Execution {
     }
     bool is_finished = false;
     thread_.call_on_worker([&] { is_finished = try_finish(); });
+    if (reply_refusal_) {
+      transaction_.roll_back();
+      replace_reply(*std::exchange(reply_refusal_, {}));
+      thread_.call_on_worker([&] { is_finished = try_finish(); });
+    }
     if (is_finished) return;
     transaction_.roll_back();
     thread_.call_on_worker([this] { abandon(); });
@@ -117,6 +122,14 @@ class RequestOffloader::Execution {
     if (executor == nullptr || was_cancelled ||
         !shard_.get_slow_command_runner().may_finish_offload())
       return false;
+    if (transaction_.has_requested_write() && !transaction_.must_wait()) {
+      // No stored reply is deleted while the shard is offloaded, so a wait repeats the request.
+      ReplyDecision decision = executor->get_reply_guard().check_reply(
+          request_.get(), environment_.get_reply_buffer(), transaction_.get_effects_bytes(),
+          resources_.get_reserved_bytes());
+      reply_refusal_ = std::move(decision.refusal);
+      if (decision.must_wait || reply_refusal_) return false;
+    }
     const Duration duration = port_.read_clock() - start_time_;
     std::vector<Message> messages = environment_.take_messages();
     if (stop_cause_) {
@@ -146,9 +159,9 @@ class RequestOffloader::Execution {
   // No stock client resends a request after an error with the code ERR.
   void report_stop(const std::string& cause) {
     reach_injection_point("offload_stopped");
-    replace_reply(
-        make_rejection(fmt::format("ERR {} stopped and its writes undone, because {}",
-                                   request_.get().is_block() ? "Transaction" : "Script", cause)));
+    replace_reply(make_rejection(
+        fmt::format("ERR {} stopped and its writes undone, because {}",
+                    environment_.is_running_block() ? "Transaction" : "Script", cause)));
     ++port_.get_statistics().stopped_request_count;
     log_warning("shard {}: {} of {} was stopped and undone, because {}", shard_.get_id(),
                 describe_request(request_.get()), client_description_, cause);
@@ -177,6 +190,7 @@ class RequestOffloader::Execution {
   const MonotonicTime start_time_;
   store::Transaction& transaction_;
   std::optional<std::string> stop_cause_;
+  std::optional<Failure> reply_refusal_;
   bool is_oversized_ = false;
   bool is_refused_ = false;
 };

@@ -27,6 +27,8 @@ class RequestResources final : private WorkMonitor {
   shard::SpaceDecision reserve_space(const shard::SpaceUsage& usage);
   // The request's record has been logged.
   void mark_committed();
+  // Precondition: run_monitored() has returned.
+  std::uint64_t get_reserved_bytes() const { return local_memory_.get_size_bytes(); }
   // Gives up the remote reservations, and `reply_bytes` of memory that the client now accounts for.
   void finish_request(std::size_t reply_bytes);
 

@@ -17,7 +17,7 @@ struct ClientRequest {
   const store::KeyLocation* first_key = nullptr;  // It is null, or locates argument 1.
   std::string_view bytes = {};                    // This is the request's encoding.
   std::optional<Slot> slot = {};                  // locate_request() sets this.
-  // Only an endpoint of a cluster with one shard admits this. `slot` is then that of any key.
+  // Only an endpoint admits this. `slot` is then that of any key.
   bool has_several_slots = false;
 };
 

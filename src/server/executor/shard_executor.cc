@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/injection.h"
 #include "commands/interruption.h"
 #include "commands/log_space.h"
+#include "server/local_reads/local_reads.h"
 #include "server/session.h"
 
 namespace keelkv::server {
@@ -71,9 +73,10 @@ Dispatch ShardExecutor::wait_or_refuse(shard::Admission admission, std::optional
 bool ShardExecutor::check_wait_limit() {
   const Duration timeout = WaitLimit::kWriteTimeoutFactor * get_shard().get_options().reply_timeout;
   if (session_.get_wait_limit().try_wait(port_.read_clock(), timeout)) return true;
-  session_.write_failure(make_unavailability(fmt::format(
-      "The request has waited {} ms for large commands of shard {}; nothing was executed",
-      timeout / 1ms, get_shard().get_id())));
+  session_.write_failure(
+      make_unavailability(fmt::format("The request has waited {} ms for large commands or "
+                                      "transactions of shard {}; nothing was executed",
+                                      timeout / 1ms, get_shard().get_id())));
   return false;
 }
 
@@ -150,6 +153,9 @@ Dispatch ShardExecutor::execute_session_command(const ClientRequest& request) {
 
 void ShardExecutor::execute_atomically(const shard::Operation& operation,
                                        const AtomicRequest& request) {
+  if (reply_guard_.try_continue_wait()) [[unlikely]] {
+    return void(session_.postpone_request());
+  }
   if (is_request_slow_ ||
       (request.is_block() && environment_.is_inline() && !request.is_repeatable())) [[unlikely]] {
     return run_slow_request(operation, request);
@@ -160,6 +166,7 @@ void ShardExecutor::execute_atomically(const shard::Operation& operation,
   resp::ReplyWriter& reply = session_.get_reply();
   std::int64_t growth_bytes = 0;
   bool is_too_slow = false;
+  bool is_postponed = false;
   const auto run_request = [&](store::Transaction& transaction) {
     const std::size_t reply_begin = reply.get_position();
     const auto undo_request = [&] {
@@ -198,6 +205,20 @@ void ShardExecutor::execute_atomically(const shard::Operation& operation,
       }
       growth_bytes = transaction.get_size_change().growth_bytes;
     }
+    const std::size_t reply_bytes = reply.get_position() - reply_begin;
+    is_postponed =
+        reply_bytes > Session::kMaxSmallReplyBytes && session_.must_postpone_large_reply();
+    if (is_postponed) [[unlikely]] {
+      undo_request();
+    } else if (reply_bytes > shard::kMaxAlwaysStoredReplyBytes &&
+               operation.access == shard::Access::kWrite && transaction.has_requested_write() &&
+               !transaction.must_wait()) [[unlikely]] {
+      ReplyDecision decision = reply_guard_.check_reply(request, reply.get_bytes_since(reply_begin),
+                                                        transaction.get_effects_bytes());
+      is_postponed = decision.must_wait;
+      if (is_postponed || decision.refusal) undo_request();
+      if (decision.refusal) session_.write_failure(*std::move(decision.refusal));
+    }
     environment_.forget_handled_failure(reply, reply_begin);
     if (session_.get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
       session_.discard_muted_reply(reply_begin);
@@ -209,13 +230,16 @@ void ShardExecutor::execute_atomically(const shard::Operation& operation,
   if (growth_bytes != 0 && dependency.wrote_record) [[unlikely]] {
     limiter.record_growth(limits, growth_bytes);
   }
-  if (finish_transaction(dependency) && is_too_slow) [[unlikely]] {
-    run_slow_request(operation, request);
+  if (finish_transaction(dependency, &request) && (is_too_slow || is_postponed)) [[unlikely]] {
+    is_too_slow ? run_slow_request(operation, request) : void(session_.postpone_request());
   }
 }
 
 [[gnu::always_inline]] inline bool ShardExecutor::finish_transaction(
-    const shard::Dependency& dependency) {
+    const shard::Dependency& dependency, const AtomicRequest* inline_request) {
+  if (get_shard().has_record_observer()) [[unlikely]] {
+    report_ordering(inline_request);
+  }
   if (get_shard().get_command_runner().has_postponed_request()) [[unlikely]] {
     environment_.discard_attempt();
     const shard::Operation operation = *get_shard().get_command_runner().take_postponed_request();
@@ -240,6 +264,24 @@ void ShardExecutor::execute_atomically(const shard::Operation& operation,
   return true;
 }
 
+void ShardExecutor::report_ordering(const AtomicRequest* inline_request) {
+  const auto stays_in_slot = [](const CommandSpec& spec, commands::Arguments arguments) {
+    return commands::uses_only_declared_keys(spec, arguments) ||
+           ((spec.categories & commands::kScriptingCategory) != 0 && spec.has_keys());
+  };
+  const bool has_left_slot =
+      environment_.take_slot_departure() && !reach_injection_point("bug_cover_undeclared_key");
+  if (inline_request == nullptr || has_left_slot || !session_.find_independent_slot() ||
+      !(inline_request->is_block()
+            ? std::ranges::all_of(inline_request->block,
+                                  [&](const QueuedCommand& command) {
+                                    return stays_in_slot(*command.spec, command.arguments.get());
+                                  })
+            : stays_in_slot(*inline_request->spec, inline_request->arguments))) {
+    port_.get_local_reads().get_granter().order_records();
+  }
+}
+
 void ShardExecutor::publish_messages(shard::Dependency dependency) {
   const shard::Dependency& last = session_.get_output().get_last_dependency();
   if (dependency.term_id == 0 && !dependency.was_undone) {
@@ -258,6 +300,9 @@ void ShardExecutor::run_slow_request(const shard::Operation& operation,
   if (!session_.may_run_slow_request()) return void(session_.postpone_request());
   // This check also ends a request that is interrupted again and again.
   if (!check_wait_limit()) return;
+  // Futile attempts would keep the database from the release.
+  if (get_shard().try_continue_lock_wait(session_.get_output().get_gate()))
+    return session_.enter_state(kWaiting);
   const SlowStart start = start_slow_request(*this, operation, request, !is_request_slow_);
   if (!finish_transaction(start.dependency)) return;
   is_request_slow_ = !start.is_running;
@@ -328,8 +373,14 @@ BlockedCommand::RetryResult ShardExecutor::retry_blocked_command(
   forget_arrival_round();
   port_.refresh_shard_time();
   const AtomicRequest request = blocked_command_->get_request();
-  const shard::Operation operation =
-      make_operation(request.spec->flags, blocked_command_->get_slot());
+  shard::Operation operation = make_operation(request.spec->flags, blocked_command_->get_slot());
+  // The keys of several slots were on this shard when the command blocked, and may have moved.
+  for (const std::uint32_t index : operation.slot
+                                       ? commands::KeyIndexes()
+                                       : get_key_indexes(*request.spec, request.arguments)) {
+    if (const Slot slot = get_key_slot(request.arguments[index]); !port_.owns_slot(slot))
+      operation.slot = slot;
+  }
   const bool is_replica_read =
       port_.get_role() == shard::Role::kReplica && operation.access == shard::Access::kReplicaRead;
   shard::TimeWait& time_wait = session_.get_output().get_gate().get_time_wait();
@@ -366,6 +417,7 @@ BlockedCommand::RetryResult ShardExecutor::conclude_retry(std::size_t reply_begi
   }
   session_.wake();
   if (environment_.take_blocking_request()) {
+    session_.get_output().get_gate().end_lock_wait();
     session_.get_wait_limit().reset();
     session_.enter_state(kBlocked);
     session_.handle_repeated_blocking();

@@ -5,6 +5,7 @@
 
 #include "server/executor/blocked_command.h"
 #include "server/executor/client_environment.h"
+#include "server/executor/reply_guard.h"
 #include "server/executor/shard_channel.h"
 #include "server/executor/slow_request.h"
 
@@ -24,6 +25,7 @@ class ShardExecutor final : public ShardChannel {
   Session& get_session() const { return session_; }
   ClientEnvironment& get_environment() { return environment_; }
   const ClientEnvironment& get_environment() const { return environment_; }
+  ReplyGuard& get_reply_guard() { return reply_guard_; }
 
   // --- For the session ---
 
@@ -33,6 +35,7 @@ class ShardExecutor final : public ShardChannel {
   void set_has_large_arguments(bool are_large) { has_large_arguments_ = are_large; }
   void finish_request() {
     is_request_slow_ = is_block_slow_ = false;
+    reply_guard_.finish_request();
     environment_.get_move_checker().finish_request();
   }
   // Returns whether the last reply is from another thread, which has reserved its memory.
@@ -81,7 +84,11 @@ class ShardExecutor final : public ShardChannel {
   // Returns whether the request, which has had no effect, may go on. Otherwise it has refused it.
   bool check_wait_limit();
   // Returns false if the shard has undone the request, which then waits or was refused.
-  bool finish_transaction(const shard::Dependency& dependency);
+  // `inline_request` is null for a slow one.
+  bool finish_transaction(const shard::Dependency& dependency,
+                          const AtomicRequest* inline_request = nullptr);
+  // Tells the PromiseGranter of a request that may have ordered the records of different slots.
+  [[gnu::cold]] void report_ordering(const AtomicRequest* inline_request);
   // Sends the outbox after the commit of `dependency` and of the client's earlier writes.
   void publish_messages(shard::Dependency dependency);
   [[gnu::cold]] void run_slow_request(const shard::Operation& operation,
@@ -101,6 +108,7 @@ class ShardExecutor final : public ShardChannel {
   std::unique_ptr<BlockedCommand> blocked_command_;
   // This is set from the end of a slow request until it is submitted again.
   std::optional<CallCost> slow_request_cost_;
+  ReplyGuard reply_guard_{session_};
   ClientEnvironment environment_;
 };
 

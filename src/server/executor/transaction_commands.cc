@@ -28,18 +28,10 @@ const CommandSpec& resolve_wrapped_command(Session& client, Arguments arguments,
   if (spec->handler == nullptr || spec->has_flag(kNotQueued | kNoMulti)) {
     throw_error("ERR IDEMPOTENT cannot wrap '{}'", spec->name);
   }
+  if (spec->is_audited) client.get_audit_record().add_command(*spec, arguments, "idempotent");
   if (const auto error = client.check_permissions(*spec, arguments)) throw_error("{}", *error);
   if (!merge_key_slots(*spec, arguments, slot)) throw_error("{}", kCrossSlotError);
   return *spec;
-}
-
-TokenRequest parse_client_token(const Session& client, Arguments arguments) {
-  TokenRequest token = parse_token_request(arguments);
-  if (const User* user = client.get_user()) {
-    token.user_name = user->get_name();
-    token.may_use_all_keys = user->may_use_all_keys();
-  }
-  return token;
 }
 
 void execute_idempotent(Session& client, Arguments arguments, ReplyWriter& /*reply*/) {
@@ -68,26 +60,13 @@ void execute_idempotent(Session& client, Arguments arguments, ReplyWriter& /*rep
 
 bool is_token(const QueuedCommand& command) { return command.spec->has_flag(kHasToken); }
 
-// Removes the leading IDEMPOTENT from `block`, and returns its arguments.
-std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block,
-                                               const Session& client) {
-  std::optional<TokenRequest> token;
-  if (!block.empty() && is_token(block.front())) {
-    token = parse_client_token(client, block.front().arguments.get());
-    block = block.subspan(1);
-  }
-  if ((token && !token->command.empty()) || std::ranges::any_of(block, is_token)) {
-    throw_error("{}", describe_discarded_block(
-                          "IDEMPOTENT must directly follow MULTI, and takes no command there"));
-  }
-  return token;
-}
-
 void execute_queue(Session& client, const CommandQueue& queue, ReplyWriter& reply) {
   if (queue.has_rejected_command) {
     throw_error("EXECABORT Transaction discarded because of previous errors.");
   }
-  if (queue.has_several_slots) throw_error("{}", kCrossSlotError);
+  // An endpoint executes only a block without keys by itself, whose channels may have any slots.
+  if (queue.has_several_slots && !client.get_port_executor().is_endpoint())
+    throw_error("{}", kCrossSlotError);
   std::span<const QueuedCommand> block = queue.commands;
   const std::optional<TokenRequest> token = take_token_request(block, client);
   if (const auto error = check_block_permissions(client.get_executor().get_environment(), block))
@@ -146,7 +125,9 @@ void execute_watch(CommandContext& context) {
     context.environment.use_session([&](Environment& environment) {
       Session& client = get_session(environment);
       for (const std::string_view key : step_keys) {
-        client.get_watches().add_key(key, context.transaction.open_without_value(key).exists());
+        const bool exists = context.transaction.open_without_value(key).exists();
+        // The release of a lock may belong to this client's previous request.
+        if (!context.transaction.must_wait()) client.get_watches().add_key(key, exists);
       }
       client.get_port_executor().update_key_observer();
     });
@@ -215,6 +196,29 @@ constexpr std::array kCommands{
 };
 
 }  // namespace
+
+TokenRequest parse_client_token(const Session& client, Arguments arguments) {
+  TokenRequest token = parse_token_request(arguments);
+  if (const User* user = client.get_user()) {
+    token.user_name = user->get_name();
+    token.may_use_all_keys = user->may_use_all_keys();
+  }
+  return token;
+}
+
+std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block,
+                                               const Session& client) {
+  std::optional<TokenRequest> token;
+  if (!block.empty() && is_token(block.front())) {
+    token = parse_client_token(client, block.front().arguments.get());
+    block = block.subspan(1);
+  }
+  if ((token && !token->command.empty()) || std::ranges::any_of(block, is_token)) {
+    throw_error("{}", describe_discarded_block(
+                          "IDEMPOTENT must directly follow MULTI, and takes no command there"));
+  }
+  return token;
+}
 
 std::span<const CommandSpec> get_transaction_commands() { return kCommands; }
 

@@ -52,9 +52,9 @@ std::optional<std::string_view> find_refusal(const WriteLimits& limits,
   return std::nullopt;
 }
 
-// Only its execution shows whether a script is refused. Outside a block, it may catch the error and
-// delete data instead, but its `reply` must not report a refusal for writes that commit.
-std::optional<Failure> find_script_refusal(const WriteLimits& limits, const AtomicRequest& request,
+}  // namespace
+
+std::optional<Failure> find_script_refusal(SpaceLevel space_level, const AtomicRequest& request,
                                            const store::Transaction& transaction,
                                            std::string_view reply) {
   const bool reports_refusal = reply.starts_with("-OOM ") || reply.starts_with("-MIGRATING ");
@@ -64,10 +64,8 @@ std::optional<Failure> find_script_refusal(const WriteLimits& limits, const Atom
     return make_write_refusal(request, Outcome::kMigrating, commands::kMigratingError);
   return make_write_refusal(
       request, Outcome::kOutOfSpace,
-      limits.space_level == SpaceLevel::kAvailable ? kOutOfMemoryError : commands::kLogSpaceError);
+      space_level == SpaceLevel::kAvailable ? kOutOfMemoryError : commands::kLogSpaceError);
 }
-
-}  // namespace
 
 std::optional<Failure> WriteLimits::find_failure(const AtomicRequest& request,
                                                  const store::Transaction& transaction,
@@ -77,7 +75,7 @@ std::optional<Failure> WriteLimits::find_failure(const AtomicRequest& request,
       return make_write_refusal(request, Outcome::kOutOfSpace, *error);
   }
   // A request whose only write was refused may still have published.
-  return find_script_refusal(*this, request, transaction, reply);
+  return find_script_refusal(space_level, request, transaction, reply);
 }
 
 WriteLimits WriteLimiter::sample_limits(const PortExecutor& port) {

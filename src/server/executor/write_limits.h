@@ -12,6 +12,12 @@ namespace keelkv::server {
 
 class PortExecutor;
 
+// Only its execution shows whether a script is refused. Outside a block, it may catch the error and
+// delete data instead, but its `reply` must not report a refusal for writes that commit.
+std::optional<Failure> find_script_refusal(SpaceLevel space_level, const AtomicRequest& request,
+                                           const store::Transaction& transaction,
+                                           std::string_view reply);
+
 // Holds the limits at the start of one request. It can be used on any thread.
 struct WriteLimits {
   struct MemoryMargin {

@@ -39,19 +39,19 @@ bool is_stream_read(const CommandSpec& spec) {
   return (spec.categories & commands::kStreamCategory) != 0;
 }
 
+std::optional<std::size_t> find_timeout_index(const CommandSpec& spec, Arguments arguments) {
+  if (is_stream_read(spec)) return find_block_option(arguments);
+  return spec.name.ends_with("mpop") ? 1 : arguments.size() - 1;
+}
+
 // Returns nothing if the command has no timeout, or one that is invalid at `now_ms`.
 std::optional<Timeout> find_timeout(const CommandSpec& spec, Arguments arguments,
                                     std::int64_t now_ms) {
-  const std::optional<std::size_t> index = is_stream_read(spec) ? find_block_option(arguments)
-                                           : spec.name.ends_with("mpop") ? 1
-                                                                         : arguments.size() - 1;
+  const std::optional<std::size_t> index = find_timeout_index(spec, arguments);
   if (!index) return std::nullopt;
   try {
-    const std::int64_t timeout_ms =
-        is_stream_read(spec) ? commands::parse_timeout_milliseconds(arguments[*index], now_ms)
-                             : commands::parse_timeout_seconds(arguments[*index], now_ms);
-    return timeout_ms == 0 ? std::nullopt
-                           : std::optional(Timeout{*index, std::chrono::milliseconds(timeout_ms)});
+    const std::chrono::milliseconds timeout = parse_blocking_timeout(spec, arguments, now_ms);
+    return timeout == 0ms ? std::nullopt : std::optional(Timeout{*index, timeout});
   } catch (const commands::CommandError&) {
     return std::nullopt;  // The primary replies with this error.
   }
@@ -76,6 +76,14 @@ std::string encode_command(Arguments arguments) {
 
 bool may_block(const CommandSpec& spec, Arguments arguments) {
   return !is_stream_read(spec) || find_block_option(arguments);
+}
+
+std::chrono::milliseconds parse_blocking_timeout(const CommandSpec& spec, Arguments arguments,
+                                                 std::int64_t now_ms) {
+  const std::string_view text = arguments[find_timeout_index(spec, arguments).value()];
+  return std::chrono::milliseconds(is_stream_read(spec)
+                                       ? commands::parse_timeout_milliseconds(text, now_ms)
+                                       : commands::parse_timeout_seconds(text, now_ms));
 }
 
 bool is_timed_pop(const CommandSpec& spec, Arguments arguments) {

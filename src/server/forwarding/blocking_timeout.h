@@ -21,6 +21,12 @@ inline constexpr std::string_view kInterruptedPopError =
 // Returns whether a command with the flag kBlocking can wait for a key.
 bool may_block(const commands::CommandSpec& spec, commands::Arguments arguments);
 
+// Returns 0 for no timeout. Throws CommandError if it is invalid at `now_ms`. Precondition:
+// may_block().
+std::chrono::milliseconds parse_blocking_timeout(const commands::CommandSpec& spec,
+                                                 commands::Arguments arguments,
+                                                 std::int64_t now_ms);
+
 // Returns whether the command blocks with a timeout, and leaves its element only in its reply.
 bool is_timed_pop(const commands::CommandSpec& spec, commands::Arguments arguments);
 

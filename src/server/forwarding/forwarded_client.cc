@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "resp/reply_parser.h"
+#include "server/forwarding/logged_reply.h"
 #include "server/forwarding/primary_stream.h"
 #include "server/forwarding/untyped_reply.h"
 
@@ -245,7 +246,7 @@ void ForwardedClient::report_script_reads(const ScriptReads& reads) {
 
 // --- Receipts ---
 
-// The writes that full disks still admit, such as GETEX or LPOP, must remain small records.
+// The writes that full disks still admit must remain small records, unless they remove their reply.
 std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
   return get_port_executor().find_shard()->get_log_space_level() == SpaceLevel::kAvailable
              ? kMaxLoggedReplyBytes
@@ -253,11 +254,12 @@ std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
 }
 
 void ForwardedClient::finish_request(std::size_t reply_begin) {
+  finish_audit(reply_begin);
   end_execution();
   const std::string_view reply = get_reply().get_bytes_since(reply_begin);
   if (reply.empty()) return;
-  if (const std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure())
-      [[unlikely]] {
+  const std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure();
+  if (failure) [[unlikely]] {
     record_failure(*failure);
   } else if (!reports_failures_) [[unlikely]] {
     // A gateway of release 0.4 drops the messages behind each error that looks like a failure.
@@ -270,7 +272,8 @@ void ForwardedClient::finish_request(std::size_t reply_begin) {
   if (finish_expiry_count() && !is_cancelled()) [[unlikely]] {
     send_item({ItemType::kExpiry, index_, sequence});
   }
-  if (!std::exchange(has_logged_request_, false)) keep_unlogged_reply(sequence, reply);
+  if (!std::exchange(has_logged_request_, false))
+    keep_unlogged_reply(sequence, reply, failure.get());
 }
 
 void ForwardedClient::record_failure(const Failure& failure) {
@@ -279,11 +282,21 @@ void ForwardedClient::record_failure(const Failure& failure) {
   if (is_failed_write(failure)) failed_end_sequence_ = executing_sequence_ + 1;
 }
 
-void ForwardedClient::keep_unlogged_reply(SequenceNumber sequence, std::string_view reply) {
+bool ForwardedClient::needs_logged_outcome(std::string_view reply) const {
+  return reply.starts_with('-') && reports_failures_ &&
+         get_port_executor().get_topology().cluster_version >= ClusterVersion::k4;
+}
+
+void ForwardedClient::keep_unlogged_reply(SequenceNumber sequence, std::string_view reply,
+                                          const Failure* failure) {
   const commands::CommandSpec* const spec = get_last_command();
   const bool is_repeatable =
       spec != nullptr && is_repeatable_read(*spec) && !reply.starts_with('-');
   if (is_repeatable && reach_injection_point("bug_repeat_read_before_carried_reply")) return;
+  std::string logged_error;
+  if (needs_logged_outcome(reply)) [[unlikely]] {
+    reply = logged_error = encode_logged_error(reply, failure);
+  }
   const std::size_t max_bytes = get_max_logged_reply_bytes() / (is_repeatable ? 4 : 2);
   const bool fits = unlogged_replies_.size() + reply.size() <= max_bytes;
   if (!fits) reply = {};
@@ -318,7 +331,18 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
     carried_bytes_ = unlogged_replies_.size();
   }
   has_logged_request_ = true;
-  if (carried_bytes_ + reply.size() > get_max_logged_reply_bytes()) reply = {};
+  std::string logged_error;
+  if (needs_logged_outcome(reply)) [[unlikely]] {
+    reply = logged_error =
+        encode_logged_error(reply, get_executor().get_environment().find_failure());
+  }
+  if (reply.size() > shard::kMaxAlwaysStoredReplyBytes) [[unlikely]] {
+    if (get_executor().get_reply_guard().must_store_reply()) {
+      reserve_receipt_memory(reply.size());
+    } else if (carried_bytes_ + reply.size() > get_max_logged_reply_bytes()) {
+      reply = {};
+    }
+  }
   char header[3 * kMaxVarintBytes];
   const char* const end =
       store_varint(store_varint(store_varint(header, index_), executing_sequence_), reply.size());

@@ -53,6 +53,7 @@ class ForwardedClient final : public PrimarySession {
   // Session
   bool is_closing() const override { return has_input_ended_ || is_cancelled(); }
   bool try_reroute_request(shard::Admission admission) override;
+  ReplySpace check_reply_space(const ReplySize& size) override { return check_node_space(size); }
   bool follows_failed_write() const override {
     return acknowledged_end_sequence_ < failed_end_sequence_ ||
            sequences_behind_failed_write_.contains(executing_sequence_);
@@ -106,7 +107,9 @@ class ForwardedClient final : public PrimarySession {
   // Returns true after consuming UNWATCH, MULTI or a command of a block.
   bool take_framing(const ClientRequest& request);
   void record_failure(const Failure& failure);
-  void keep_unlogged_reply(SequenceNumber sequence, std::string_view reply);
+  // Returns whether a receipt must have `reply` in the form of encode_logged_error().
+  bool needs_logged_outcome(std::string_view reply) const;
+  void keep_unlogged_reply(SequenceNumber sequence, std::string_view reply, const Failure* failure);
   // Sends the replies that may leave. Call it after each turn and each wakeup.
   void send_replies();
   void account_buffers();

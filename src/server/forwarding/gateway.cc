@@ -6,6 +6,8 @@
 #include "server/connection/client_tracker.h"
 #include "server/executor/port_executor.h"
 #include "server/forwarding/gateway_client.h"
+#include "server/local_reads/local_reads.h"
+#include "server/local_reads/relay_reader.h"
 
 namespace keelkv::server {
 namespace {
@@ -62,6 +64,13 @@ void Gateway::remove_client(SessionIndex index, SequenceNumber next_sequence) {
   if (get_client_count() > 0) return;
   if (!relays_.has_held_items()) waiting_since_.reset();
   is_interrupted_ = false;
+}
+
+std::unique_ptr<RelayReader> Gateway::make_relay_reader(
+    SessionIndex index, Link& link, StreamNumber number,
+    std::function<void(const Item&)> forward_item) const {
+  if (!port_.find_shard()->get_log_session().has_local_reads()) return nullptr;
+  return std::make_unique<RelayReader>(port_, index, link, number, std::move(forward_item));
 }
 
 void Gateway::accept_endpoint_stream(Link& link, StreamNumber number) {
@@ -162,6 +171,7 @@ void Gateway::end_stream() {
   relays_.handle_stream_end();
   is_interrupted_ = get_client_count() > 0;
   offer_ = {};
+  has_conditional_offer_ = false;
   // The outcomes of the requests in flight now come from the log alone.
   if (get_client_count() == 0 || reach_injection_point("bug_end_trim_delay_with_stream"))
     port_.find_shard()->get_log_session().set_gateway(false);
@@ -276,11 +286,17 @@ bool Gateway::handle_item(const Item& item) {
       end_stream();
       return true;
     case ItemType::kCommit:
+      if (has_conditional_offer_) report_late_holder(item.value);
       commit_lsn_ = std::max<Lsn>(commit_lsn_, item.value);
       advance_durable_lsn(item.value);
       return true;
     case ItemType::kOffer:
       return handle_offer(item.payload);
+    case ItemType::kConditionalOffer:
+      return handle_conditional_offer(item.payload);
+    case ItemType::kOrderingLsn:
+      port_.get_local_reads().get_offer_guard().set_ordering_lsn(item.value);
+      return true;
     case ItemType::kProbe:
       return handle_probe(item.value);
     case ItemType::kEvent:
@@ -304,13 +320,54 @@ bool Gateway::handle_offer(std::string_view payload) {
   const Result<log::Offer> offer = decode<log::Offer>(payload);
   if (!offer) return false;
   offer_ = *offer;
+  has_conditional_offer_ = false;
   handle_member_acknowledgement();
   return true;
 }
 
+bool Gateway::handle_conditional_offer(std::string_view payload) {
+  auto offer = decode<std::pair<log::Offer, std::vector<OfferCondition>>>(payload);
+  if (!offer) return false;
+  offer_ = offer->first;
+  OfferGuard& guard = port_.get_local_reads().get_offer_guard();
+  if (!std::exchange(has_conditional_offer_, true)) guard.forget_announced_requests();
+  guard.set_conditions(std::move(offer->second));
+  handle_member_acknowledgement();
+  return true;
+}
+
+void Gateway::report_late_holder(Lsn commit_lsn) {
+  const Lsn lsn = std::min(commit_lsn, get_stored_lsn());
+  if (lsn <= durable_lsn_ || !is_active()) return;
+  if (const HolderId id =
+          port_.get_local_reads().get_offer_guard().record_late_acknowledgement(lsn))
+    send_item({.type = ItemType::kDismissHolder, .value = id});
+}
+
 void Gateway::handle_member_acknowledgement() {
   if (offer_.lsn <= durable_lsn_) return;
-  advance_durable_lsn(port_.find_shard()->get_log_session().get_durable_lsn(offer_));
+  const Lsn lsn = get_stored_lsn();
+  if (!has_conditional_offer_) return advance_durable_lsn(lsn);
+  advance_durable_lsn(std::min(lsn, port_.get_local_reads().get_offer_guard().get_cleared_lsn()));
+  if (relays_.has_held_items()) relays_.release_durable_items();
+}
+
+Lsn Gateway::get_stored_lsn() const {
+  return port_.find_shard()->get_log_session().get_durable_lsn(offer_);
+}
+
+void Gateway::count_delayed_write() {
+  ++port_.get_local_reads().get_statistics().delayed_write_count;
+}
+
+bool Gateway::is_covered(const Item& reply) const {
+  const Lsn lsn = decode_reply_lsn(reply.value);
+  const bool is_covered = reply.value == encode_reply_position(lsn, /*has_record=*/true) &&
+                          lsn <= get_stored_lsn() &&
+                          port_.get_local_reads().get_offer_guard().is_write_covered(
+                              reply.session_index, reply.sequence, lsn);
+  if (is_covered) reach_injection_point("local_read_write_covered");
+  return is_covered;
 }
 
 void Gateway::wait_for_durability(SessionIndex index) {

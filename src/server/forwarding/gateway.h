@@ -18,6 +18,7 @@ namespace keelkv::server {
 
 class GatewayClient;
 class PortExecutor;
+class RelayReader;
 
 struct GatewayStatistics {
   std::uint64_t request_count = 0;
@@ -53,6 +54,10 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   bool has_clients() const { return get_client_count() > 0 || !relays_.is_empty(); }
   // Relays the endpoint stream `number` of `link`.
   void accept_endpoint_stream(Link& link, StreamNumber number);
+  // Returns null unless this copy may answer reads. See the constructor of RelayReader.
+  std::unique_ptr<RelayReader> make_relay_reader(
+      SessionIndex index, Link& link, StreamNumber number,
+      std::function<void(const Item&)> forward_item) const;
   bool has_unanswered_request() const;
   // Call this when another copy may have become the gateway of a view.
   void wake_blocked_clients() const;
@@ -111,6 +116,15 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   // precede the fence of this copy's first stream.
   bool has_activated_stream() const { return active_fence_lsn_ != 0; }
   Lsn get_commit_lsn() const { return commit_lsn_; }
+  Lsn get_fence_lsn() const { return active_fence_lsn_; }
+  // Returns whether the shard had holders of read promises at the latest offer.
+  bool has_conditional_offer() const { return has_conditional_offer_; }
+  // Returns whether the relayed `reply` may leave although get_durable_lsn() is below its LSN.
+  // Precondition: has_conditional_offer().
+  bool is_covered(const Item& reply) const;
+  // Returns the LSN up to which two sites have stored the latest offer, whatever its conditions.
+  Lsn get_stored_lsn() const;
+  void count_delayed_write();
   // Calls release_durable_replies() of the client when get_durable_lsn() advances.
   void wait_for_durability(SessionIndex index);
   // Ends the stream unless get_durable_lsn() advances in time.
@@ -162,6 +176,9 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   Duration get_timeout() const;
   void advance_durable_lsn(Lsn lsn);
   bool handle_offer(std::string_view payload);
+  bool handle_conditional_offer(std::string_view payload);
+  // Tells the primary of a holder whose acknowledgements keep arriving after the commits.
+  void report_late_holder(Lsn commit_lsn);
   bool handle_event(std::string_view payload);
 
   PortExecutor& port_;
@@ -182,6 +199,7 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   Lsn durable_lsn_ = 0;
   Lsn commit_lsn_ = 0;
   log::Offer offer_;  // This is the latest offer of the stream, which covers the earlier ones.
+  bool has_conditional_offer_ = false;  // The OfferGuard has the conditions of `offer_`.
 
   std::vector<SessionEntry> sessions_;
   std::vector<SessionIndex> free_indexes_;

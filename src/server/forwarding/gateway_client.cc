@@ -6,8 +6,10 @@
 #include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/forwarded_client.h"
 #include "server/forwarding/gateway.h"
+#include "server/forwarding/logged_reply.h"
 #include "server/forwarding/read_repeater.h"
 #include "server/forwarding/untyped_reply.h"
+#include "server/local_reads/gateway_reader.h"
 
 namespace keelkv::server {
 
@@ -28,6 +30,11 @@ GatewayClient::GatewayClient(Gateway& gateway, ClientConnection& client)
     : RemoteChannel(client), gateway_(gateway) {
   std::tie(index_, first_sequence_) = gateway_.add_client(*this);
   initial_sequence_ = first_sequence_;
+  PortExecutor& port = client.get_port_executor();
+  if (port.find_shard() != nullptr && port.find_shard()->get_log_session().has_local_reads()) {
+    reader_ = std::make_unique<GatewayReader>(
+        port, std::bind_front(&GatewayClient::finish_promised_read, this));
+  }
 }
 
 GatewayClient::~GatewayClient() {
@@ -114,7 +121,26 @@ Dispatch GatewayClient::submit_request(const ClientRequest& client_request) {
     is_primary_watching_ = true;
     record_watch(arguments);
   }
+  if (reader_ && requests_.size() == 1) try_start_promised_read(client_request);
   return Dispatch::kForwarded;
+}
+
+void GatewayClient::try_start_promised_read(const ClientRequest& request) {
+  const ForwardedRequest& read = requests_[0];
+  if (read.is_repeatable_read && request.slot && !request.has_several_slots &&
+      !read.follows_watch && !read.follows_failed_write &&
+      read.byte_count == request.bytes.size() &&
+      client_.get_input().get_size() == request.bytes.size() && client_.find_tracker() == nullptr) {
+    reader_->try_start_read(client_, request);
+  }
+}
+
+void GatewayClient::finish_promised_read(std::optional<std::string_view> reply) {
+  if (!reply) return wake();
+  reach_injection_point("local_read_of_site_address");
+  // The state tells the primary the next sequence number.
+  must_send_state_ = true;
+  answer_first_request(*reply);
 }
 
 // Stock clients take a gateway for a primary, so a read must see what any of its clients has seen.
@@ -132,7 +158,7 @@ Dispatch GatewayClient::submit_block() {
   const CommandQueue* const queue = client_.find_command_queue();
   const bool is_split = must_split(*queue);
   Dispatch dispatch = Dispatch::kRefused;
-  ForwardedRequest* const request = is_split && !check_split_block(*queue)
+  ForwardedRequest* const request = is_split && !check_block(*queue)
                                         ? nullptr
                                         : add_request(queue->flags, queue->slot, /*is_block=*/true);
   if (request != nullptr) {
@@ -284,6 +310,7 @@ void GatewayClient::redirect_blocked_request() {
 }
 
 std::size_t GatewayClient::get_sendable_bytes() const {
+  if (reader_ && reader_->has_pending_read()) return 0;
   if (withheld_sequence_ < first_sequence_) [[likely]] {
     return request_bytes_.size();
   }
@@ -503,7 +530,8 @@ bool GatewayClient::handle_reply_part(std::string_view part, std::uint64_t follo
   if (is_discarding_reply_) return true;
   std::string& buffer = received_bytes_.get_tail();
   if (partial_reply_bytes_ == 0) {
-    if (!try_reserve_reply(buffer, part.size() + following_bytes)) {
+    if (!try_reserve_reply(get_memory_budget(), buffer, part.size(), following_bytes,
+                           requests_[received_reply_count_].may_write)) {
       is_discarding_reply_ = true;
       // Any other request may have had an effect, which an error would deny.
       if (!requests_[received_reply_count_].is_repeatable_read) client_.abort();
@@ -642,8 +670,9 @@ void GatewayClient::answer_logged_requests(SequenceNumber end_sequence,
         entry != recovered_replies_.end()) {
       reach_injection_point("gateway_reply_recovered");
       ++gateway_.get_statistics().recovered_reply_count;
-      store_failure(first_sequence_, guess_failure(entry->second));
-      answer_first_request(entry->second);
+      LoggedReply reply = decode_logged_reply(entry->second);
+      store_failure(first_sequence_, std::move(reply.failure));
+      answer_first_request(reply.bytes);
       continue;
     }
     const ForwardedRequest& request = requests_[0];
@@ -707,6 +736,7 @@ void GatewayClient::withhold_blocking_request() {
 }
 
 void GatewayClient::fail_requests() {
+  if (reader_) reader_->cancel_read();
   answer_logged_requests(get_next_sequence(), reach_injection_point("bug_refuse_sent_write")
                                                   ? first_sequence_
                                                   : first_unsent_sequence_);

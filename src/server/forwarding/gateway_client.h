@@ -19,6 +19,7 @@
 namespace keelkv::server {
 
 class ClientTracker;
+class GatewayReader;
 struct Completion;
 
 class GatewayClient final : public RemoteChannel {
@@ -126,6 +127,9 @@ class GatewayClient final : public RemoteChannel {
     return !gateway_.has_space(index_, byte_count);
   }
   Dispatch submit_block();
+  // Lets this copy answer the only unanswered request, if it has a promise of the primary.
+  void try_start_promised_read(const ClientRequest& request);
+  void finish_promised_read(std::optional<std::string_view> reply);
   void execute_locally(const ClientRequest& request, MonotonicTime& now);
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
   ForwardedRequest* add_request(std::uint32_t flags, const std::optional<Slot>& slot,
@@ -177,6 +181,8 @@ class GatewayClient final : public RemoteChannel {
   // This is the state in which the unanswered requests were authorized, or null if it is outdated.
   std::unique_ptr<SessionState> state_;
   MoveCheck move_check_;
+  // While it has a pending read, no request is sent. It is null without local reads.
+  std::unique_ptr<GatewayReader> reader_;
   // This has the commands of the last request until start_request(), unless they need their bytes.
   std::shared_ptr<CommandQueue> local_block_;
 

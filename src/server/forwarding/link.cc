@@ -105,6 +105,9 @@ bool Link::accept_stream(StreamNumber number, const Item& item) {
   } else if (item.type == ItemType::kOpenFeed) {
     if (item.sequence >= kFeedTopicCount) return false;
     request.feed_topic = static_cast<FeedTopic>(item.sequence);
+  } else if (item.type == ItemType::kOpenPromiseStream ||
+             item.type == ItemType::kOpenAcknowledgementStream) {
+    request.local_read_type = item.type;
   } else if (!request.is_from_endpoint) {
     return true;
   }

@@ -49,6 +49,7 @@ class Link {
   StreamNumber open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver);
   StreamNumber open_endpoint_stream(ShardId shard_id, Receiver& receiver);
   StreamNumber open_feed(ShardId shard_id, FeedTopic topic, Receiver& receiver);
+  StreamNumber open_stream(const Item& item, Receiver& receiver);
   void attach_receiver(StreamNumber number, Receiver& receiver) { receivers_[number] = &receiver; }
   // Detaches the receiver, and tells the peer.
   void close_stream(StreamNumber number);
@@ -118,7 +119,6 @@ class Link {
   virtual void schedule_flush() = 0;
   virtual void schedule_deferred_flush() { schedule_flush(); }
 
-  StreamNumber open_stream(const Item& item, Receiver& receiver);
   void append_item(StreamNumber number, const Item& item, std::string_view prefix = {});
   CacheEntry& get_cache_entry(StreamNumber number) {
     return receiver_cache_[number % receiver_cache_.size()];

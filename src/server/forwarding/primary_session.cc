@@ -3,9 +3,22 @@
 #include "server/forwarding/primary_stream.h"
 
 namespace keelkv::server {
+namespace {
+
+// A stored reply is also in the record, the log's buffer and the sockets. The outcome table's copy
+// replaces the removed data.
+constexpr std::uint64_t kReceiptCopyCount = 3;
+// Full disks admit a deletion of this size without a reservation too. A larger reply must be a
+// small part of the node's data, because it takes space from the next snapshot.
+constexpr std::uint64_t kUnreservedReplyBytes = 2 * kMiB;
+constexpr std::uint64_t kDataBytesPerReplyByte = 64;
+
+}  // namespace
 
 PrimarySession::PrimarySession(PrimaryStream& stream)
-    : Session(stream.get_port(), stream.get_port().allocate_session_id()), stream_(stream) {
+    : Session(stream.get_port(), stream.get_port().allocate_session_id()),
+      stream_(stream),
+      receipt_memory_(stream.get_port().get_context().memory_budget, MemoryUse::kWrite) {
   get_output().get_gate().set_receipt_source(*this);
   // The client's node has applied the limits of its input, and credit bounds the total.
   get_input().set_limits({.max_bulk_bytes = SIZE_MAX / 2, .max_request_bytes = SIZE_MAX / 2});
@@ -85,6 +98,39 @@ std::optional<std::uint64_t> PrimarySession::find_expiry_count() const {
   return statistics.expired_key_count + statistics.expired_field_count;
 }
 
+// --- Receipts ---
+
+ReplySpace PrimarySession::check_node_space(const ReplySize& size) const {
+  if (size.reply_bytes <= shard::kMaxOrdinaryReplyBytes) return ReplySpace::kAvailable;
+  const PortExecutor& port = get_port_executor();
+  const auto data_bytes = static_cast<std::uint64_t>(port.get_context().data_bytes.load());
+  if (port.find_shard()->get_log_space_level() != SpaceLevel::kAvailable &&
+      size.reply_bytes > std::max(kUnreservedReplyBytes, data_bytes / kDataBytesPerReplyByte)) {
+    return ReplySpace::kOutOfLogSpace;
+  }
+  const MemoryBudget* const budget = port.get_context().memory_budget;
+  if (budget == nullptr) return ReplySpace::kAvailable;
+  const auto receipt_bytes = static_cast<std::int64_t>(kReceiptCopyCount * size.reply_bytes);
+  const std::int64_t needed_bytes =
+      receipt_bytes + static_cast<std::int64_t>(std::max(size.reply_bytes, size.request_bytes));
+  const std::int64_t available_bytes = budget->get_available_bytes(MemoryUse::kWrite);
+  // The first condition is for the other copies.
+  if (std::cmp_greater(receipt_bytes - budget->get_margin_bytes(MemoryUse::kWrite),
+                       port.get_available_memory_bytes()) ||
+      std::cmp_greater(needed_bytes - available_bytes, budget->get_reserved_bytes())) {
+    return ReplySpace::kOutOfMemory;
+  }
+  return std::cmp_greater(needed_bytes - available_bytes, size.is_reserved ? size.request_bytes : 0)
+             ? ReplySpace::kInUse
+             : ReplySpace::kAvailable;
+}
+
+void PrimarySession::reserve_receipt_memory(std::size_t reply_bytes) {
+  if (reply_bytes <= shard::kMaxOrdinaryReplyBytes) return;
+  receipt_memory_.resize(receipt_memory_.get_size_bytes() + (kReceiptCopyCount * reply_bytes));
+  receipt_lsn_ = get_port_executor().find_shard()->get_log_session().get_last_lsn() + 1;
+}
+
 // --- Replies ---
 
 void PrimarySession::release_replies() {
@@ -95,6 +141,11 @@ void PrimarySession::release_replies() {
   const BlockedCommand* const command = get_executor().find_blocked_command();
   const bool is_resolved = command != nullptr && command->has_replaced_arguments();
   gate.release_replies(*this, stream_.may_offer() && !is_resolved);
+  if (receipt_lsn_ != 0 && (gate.is_empty() || get_port_executor().find_shard()->get_commit_lsn() >=
+                                                   receipt_lsn_)) [[unlikely]] {
+    receipt_memory_.resize(0);
+    receipt_lsn_ = 0;
+  }
 }
 
 bool PrimarySession::try_offer(Lsn lsn) { return stream_.try_offer(lsn); }
@@ -112,7 +163,8 @@ std::string PrimarySession::encode_resolved_request() {
 }
 
 void PrimarySession::account_buffers(std::size_t other_bytes) {
-  const std::size_t input_bytes = get_input_bytes();
+  const std::size_t input_bytes =
+      get_input_bytes() - std::min(get_input_bytes(), admitted_input_bytes_);
   const BufferUsage usage{.input_bytes = input_bytes,
                           .unsent_bytes = get_output().get_held_bytes(),
                           .other_bytes = get_block_bytes() + other_bytes,

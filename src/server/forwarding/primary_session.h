@@ -22,6 +22,7 @@ class PrimarySession : public Session,
 
   // Session
   Failure make_publisher_failure() const final;
+  std::size_t count_receipt_bytes(std::string_view reply) const override { return reply.size(); }
 
  protected:
   PrimaryStream& get_stream() const { return stream_; }
@@ -36,6 +37,11 @@ class PrimarySession : public Session,
   }
   // Works like receive_requests(), and avoids the copy if nothing else waits.
   void receive_owned_requests(std::string bytes);
+  // Between these two calls, another reservation covers `byte_count` of the input.
+  void add_admitted_input(std::size_t byte_count) { admitted_input_bytes_ += byte_count; }
+  void remove_admitted_input(std::size_t byte_count) {
+    admitted_input_bytes_ -= std::min(admitted_input_bytes_, byte_count);
+  }
   std::size_t get_input_bytes() const { return get_input().get_size() + late_input_.size(); }
 
   // Returns true after consuming MULTI or a command of a block. The client's node has checked and
@@ -61,6 +67,11 @@ class PrimarySession : public Session,
   bool finish_expiry_count() {
     return initial_expiry_count_ && std::exchange(initial_expiry_count_, {}) != find_expiry_count();
   }
+
+  // This is the part of check_reply_space() that concerns the memory and the log's disks.
+  ReplySpace check_node_space(const ReplySize& size) const;
+  // Call this before a receipt takes a reply of `reply_bytes` that must be stored.
+  void reserve_receipt_memory(std::size_t reply_bytes);
 
   // Passes the replies that may leave to this object's consume functions.
   void release_replies();
@@ -88,6 +99,11 @@ class PrimarySession : public Session,
   std::optional<std::uint64_t> initial_expiry_count_;  // This is from the start of the request.
   // This has arrived while the scheduler had parsed requests of the input.
   std::string late_input_;
+  std::size_t admitted_input_bytes_ = 0;
+  // This covers the copies of large receipts until `receipt_lsn_` has committed or its reply has
+  // left.
+  MemoryReservation receipt_memory_;
+  Lsn receipt_lsn_ = 0;
 };
 
 [[gnu::always_inline]] inline std::optional<Dispatch> PrimarySession::check_request(

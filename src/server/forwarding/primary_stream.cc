@@ -5,6 +5,7 @@
 #include "server/endpoint/endpoint_executor.h"
 #include "server/executor/port_executor.h"
 #include "server/forwarding/forwarded_client.h"
+#include "server/local_reads/local_reads.h"
 
 namespace keelkv::server {
 
@@ -123,7 +124,11 @@ bool PrimaryStream::try_offer(Lsn lsn) {
   offer_buffer_.clear();
   ByteWriter writer(offer_buffer_);
   encode_value(writer, *offer);
-  send_item({.type = ItemType::kOffer, .payload = offer_buffer_});
+  const PromiseGranter& granter = port_.get_local_reads().get_granter();
+  const bool has_conditions = granter.has_holders();
+  if (has_conditions) encode_value(writer, granter.list_conditions(offer->lsn));
+  send_item({.type = has_conditions ? ItemType::kConditionalOffer : ItemType::kOffer,
+             .payload = offer_buffer_});
   if (!is_linked()) tracker_.wait_for_commit(*this, lsn);
   return true;
 }
@@ -142,6 +147,18 @@ bool PrimaryStream::handle_item(const Item& item) {
     send_item({.type = ItemType::kProbe, .value = item.value});
     return true;
   }
+  if (item.type == ItemType::kAnnouncedRequest && endpoint_executor_) [[unlikely]] {
+    announcement_number_ = item.value;
+    if (!endpoint_executor_->get_shared_session().has_current_request() ||
+        reach_injection_point("bug_finish_announcement_at_arrival")) {
+      finish_announcements();
+    }
+    return true;
+  }
+  if (item.type == ItemType::kDismissHolder) [[unlikely]] {
+    port_.get_local_reads().get_granter().dismiss_holder(item.value);
+    return true;
+  }
   if (item.type == ItemType::kSessionState && find_client(item.session_index) == nullptr) {
     if (clients_.size() <= item.session_index) clients_.resize(item.session_index + 1);
     clients_[item.session_index] = std::make_unique<ForwardedClient>(*this, item.session_index);
@@ -152,6 +169,16 @@ bool PrimaryStream::handle_item(const Item& item) {
   if (item.type != ItemType::kCloseSession) return client->handle_item(item);
   clients_[item.session_index].reset();
   return true;
+}
+
+void PrimaryStream::report_finished_announcements() {
+  port_.get_local_reads().get_granter().finish_announcements(
+      request_.node_name, fence_.lsn, std::exchange(announcement_number_, 0));
+}
+
+void PrimaryStream::send_ordering_lsn(Lsn lsn) {
+  if (link_ != nullptr && may_offer_)
+    link_->send_deferrable_item(number_, {.type = ItemType::kOrderingLsn, .value = lsn});
 }
 
 bool PrimaryStream::has_space(SessionIndex index, std::size_t byte_count) {
@@ -196,6 +223,8 @@ void PrimaryStream::send_event(const Message& event) {
 
 bool PrimaryStreams::accept_stream(Link& link, StreamNumber number, const StreamRequest& request) {
   if (port_.find_shard() == nullptr) return false;
+  if (request.local_read_type)
+    return port_.get_local_reads().accept_stream(link, number, *request.local_read_type);
   if (request.is_from_endpoint) {
     port_.get_gateway().accept_endpoint_stream(link, number);
     return true;
@@ -245,6 +274,10 @@ void PrimaryStreams::apply_users() {
 
 void PrimaryStreams::send_event(const Message& event) {
   for (const auto& [node_name, stream] : streams_) stream->send_event(event);
+}
+
+void PrimaryStreams::send_ordering_lsn(Lsn lsn) {
+  for (const auto& [node_name, stream] : streams_) stream->send_ordering_lsn(lsn);
 }
 
 }  // namespace keelkv::server

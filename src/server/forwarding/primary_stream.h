@@ -33,6 +33,7 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   bool update();
   void apply_users();
   void send_event(const Message& event);
+  void send_ordering_lsn(Lsn lsn);
   const std::string& get_site() const { return request_.site; }
   bool is_remote() const;
 
@@ -68,6 +69,12 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   // Returns whether a reply that depends on the uncommitted record `lsn` may be sent, because the
   // gateway can tell when that is durable.
   bool try_offer(Lsn lsn);
+  // Call this when the endpoints' shared session has no request left.
+  void finish_announcements() {
+    if (announcement_number_ != 0) [[unlikely]] {
+      report_finished_announcements();
+    }
+  }
   // Destroys the client after the running callback, and closes its connection to the gateway.
   void schedule_client_removal(SessionIndex index);
 
@@ -83,6 +90,7 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   bool is_failover_pending() const;
   void detach_local_gateway();
   void advance_fence();
+  void report_finished_announcements();
 
   PortExecutor& port_;
   shard::CommitTracker& tracker_;
@@ -96,6 +104,8 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   bool is_open_ = false;
   Lsn reported_commit_lsn_ = 0;
   Lsn offered_lsn_ = 0;
+  std::uint64_t announcement_number_ =
+      0;  // The holders wait for the end of this one, unless it is 0.
   std::string offer_buffer_;
   std::vector<std::unique_ptr<ForwardedClient>> clients_;  // The vector is indexed by session.
   std::vector<SessionIndex> space_waiters_;
@@ -118,6 +128,8 @@ class PrimaryStreams {
   void apply_users();
   // Passes a keyspace event to the gateways on other nodes.
   void send_event(const Message& event);
+  // See ItemType::kOrderingLsn. A later stream needs none, because its fence commits first.
+  void send_ordering_lsn(Lsn lsn);
 
  private:
   void handle_streams_change();

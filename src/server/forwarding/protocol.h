@@ -99,6 +99,13 @@ enum class ItemType : std::uint8_t {
   kFailure,
   kBlockFailure,  // This is kFailure with Failure::discards_block.
 
+  // --- While the shard has local reads, which need ClusterVersion::k4 ---
+  kConditionalOffer,  // `payload` is a log::Offer and a list of OfferCondition.
+  kDismissHolder,     // The gateway gets no timely acknowledgements from the holder `value`.
+  kAnnouncedRequest,  // The gateway has announced the preceding request, with the number `value`.
+  // A request may have ordered the slots' records up to the LSN `value`. Holders get this too.
+  kOrderingLsn,
+
   // The items of endpoint streams need ClusterVersion::k4, and endpoint/stream_protocol.h has their
   // payloads. Between a relay and the primary, `session_index` identifies the relay.
 
@@ -135,6 +142,11 @@ enum class ItemType : std::uint8_t {
   kRequestCredit,        // Requests with the cost `value` have had their turn.
   kStampFloor,           // The request is refused, because its stamp is not above `value`.
   kStreamEnd,            // `payload` is an optional Redirection. This is the last item.
+  // `payload` answers the read `sequence`, which has kMayBeLocal, and may overtake or fall behind
+  // other clients' replies. It comes from the relay's copy, or from the primary. The relay holds
+  // the latter
+  // until the LSN `value` is durable.
+  kLocalReply,
 
   // --- On a feed, which needs ClusterVersion::k4; see endpoint/feed_senders.h ---
   kOpenFeed = 64,  // `value` is the shard's ID, and `sequence` is the FeedTopic.
@@ -142,6 +154,25 @@ enum class ItemType : std::uint8_t {
   // changes whenever data is missing.
   kFeedHeartbeat,
   kFeedData,
+
+  // --- Between two copies, with ClusterVersion::k4; see docs/contributors/local-reads.md ---
+  kOpenPromiseStream = 80,     // It leads from a holder to the primary of the shard `value`.
+  kOpenAcknowledgementStream,  // It leads from a gateway to a holder of the shard `value`.
+  kSubscribe,                  // `value` is the HolderId, and `payload` the name of its node.
+  kSubscribed,      // The marks follow the LSN `value` of the primary with the epoch `sequence`.
+  kPromiseRequest,  // `sequence` counts these items.
+  kPromise,         // It answers the request `sequence`. `value` is the primary's expiry horizon.
+  // `payload` has the marks of the record `value`, and `sequence` is the expiry watermark after it.
+  kMarks,
+  // The holder has the marks up to the LSN `value`. A gateway gets its HolderId in `sequence`.
+  kMarksAcknowledged,
+  // The gateway whose fence has the LSN `value` has sent its request `sequence`, for the slot
+  // `session_index`.
+  kAnnouncement,
+  kAnnouncementAcknowledged,  // The holder `sequence` has the announcement `value`.
+  // The holder has the marks of that gateway's requests up to `sequence`. `value` is the fence's
+  // LSN.
+  kAnnouncementsFinished,
 };
 
 // Each comment describes the payload of kFeedData.
@@ -178,7 +209,8 @@ struct StreamRequest {
   std::string node_name = {};
   std::string site = {};
   bool is_from_endpoint = false;  // The names are then empty. The type of the item encodes this.
-  std::optional<FeedTopic> feed_topic = {};  // The stream is a feed, and has no other field.
+  std::optional<FeedTopic> feed_topic = {};      // The stream is a feed, and has no other field.
+  std::optional<ItemType> local_read_type = {};  // This item has opened a stream of local reads.
 };
 
 // Holds what the primary needs to know about a connection to execute its requests.

@@ -15,13 +15,14 @@ constexpr std::size_t kMaxWork = 64 * 1024;
 
 }  // namespace
 
-ReadRepeater::ReadRepeater(PortExecutor& port, resp::Protocol protocol, UnixMilliseconds now_ms)
+ReadRepeater::ReadRepeater(PortExecutor& port, resp::Protocol protocol, UnixMilliseconds now_ms,
+                           std::size_t max_reply_bytes)
     : UncheckedEnvironment(settings_),
       port_(port),
       now_ms_(now_ms),
       settings_(port.get_settings().commands),
       reply_(reply_buffer_, protocol) {
-  settings_.max_inline_reply_bytes = kMaxLoggedReplyBytes;
+  settings_.max_inline_reply_bytes = max_reply_bytes;
   set_inline();
   set_remaining_work(kMaxWork);
 }
@@ -36,14 +37,20 @@ std::string_view ReadRepeater::execute_read(std::string_view request_bytes) {
     request_bytes.remove_prefix(result.byte_count);
   }
   const commands::CommandSpec& spec = *get_command_table().resolve_command(arguments);
-  shard::Shard& shard = *port_.find_shard();
   std::optional<Slot> slot;
   merge_key_slots(spec, arguments, slot);
-  if (!shard.get_slot_ownership().is_served(slot)) return {};
-
   // The primary has executed this read, and has logged the expiry of whatever it found expired. So
   // no other deadline has passed, whatever the clocks say.
-  const store::TimeBounds bounds;
+  const std::string_view reply = execute_read(spec, arguments, slot, store::TimeBounds());
+  if (!reply.empty()) reach_injection_point("gateway_read_repeated");
+  return reply;
+}
+
+std::string_view ReadRepeater::execute_read(const commands::CommandSpec& spec,
+                                            commands::Arguments arguments, std::optional<Slot> slot,
+                                            const store::TimeBounds& bounds) {
+  shard::Shard& shard = *port_.find_shard();
+  if (!shard.get_slot_ownership().is_served(slot)) return {};
   store::Transaction& transaction = shard.get_database().begin(
       {.mode = store::TransactionMode::kReplica, .now_ms = now_ms_, .time_bounds = &bounds});
   reply_buffer_.clear();
@@ -55,7 +62,6 @@ std::string_view ReadRepeater::execute_read(std::string_view request_bytes) {
     reply_buffer_.clear();
   }
   if (transaction.finish().wait_reason != store::WaitReason::kNone) return {};
-  reach_injection_point("gateway_read_repeated");
   return reply_buffer_;
 }
 

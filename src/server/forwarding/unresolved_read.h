@@ -14,6 +14,12 @@ namespace keelkv::server {
 // state.
 class UnresolvedRead {
  public:
+  // An endpoint's clock and that of a primary are assumed to differ by at most this much.
+  static constexpr Duration kMaxClockDifference = 250ms;
+  static constexpr std::string_view kSkippedEntryCause =
+      "A failure has delayed this read from '$', which may have missed an entry; nothing was "
+      "executed";
+
   static bool has_unresolved_id(const commands::CommandSpec& spec, commands::Arguments arguments);
 
   // An endpoint has no copy. This returns whether `resolved_bytes` replace each `$` of

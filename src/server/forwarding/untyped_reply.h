@@ -1,5 +1,5 @@
-// A primary of release 0.4 reports no outcomes, and neither do receipts. This is the only code that
-// derives an outcome from the text of a reply, so it can take a script's own error for a refusal.
+// Release 0.4 reports no outcomes, on a link or in a receipt. This code derives one from the text
+// of a reply, so it can take a script's own error for a refusal.
 #pragma once
 
 #include <optional>

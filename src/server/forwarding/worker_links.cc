@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kProxyDelay = 50ms;
 // A gateway needs a commit report only while its own member is slow (journal/forwarding-speed.md).
 constexpr Duration kMaxDeferralDuration = 500us;
+// A busy worker sends to other nodes at most this often (journal/peer-batches.md).
+constexpr Duration kBatchInterval = 200us;
 // No stream has the number 0, with which any other frame would start.
 constexpr std::string_view kPlacementPrefix{"\0", 1};
 
@@ -42,13 +44,18 @@ io::PeerListener::Service make_service(std::vector<Worker*> workers,
 
 }  // namespace
 
-WorkerLinks::QueuedLink::QueuedLink(WorkerLinks& links, End end)
-    : Link(links.make_acceptor(), end), links_(links) {}
+WorkerLinks::QueuedLink::QueuedLink(WorkerLinks& links, End end, bool is_batched)
+    : Link(links.make_acceptor(), end), links_(links), is_batched_(is_batched) {}
 
 void WorkerLinks::QueuedLink::schedule_flush() {
   unlink();
-  links_.queued_links_.push_back(*this);
-  links_.flush_hook_.schedule();
+  if (is_batched_ && !needs_space()) {
+    links_.batched_links_.push_back(*this);
+    links_.batch_hook_.schedule();
+  } else {
+    links_.queued_links_.push_back(*this);
+    links_.flush_hook_.schedule();
+  }
 }
 
 void WorkerLinks::QueuedLink::schedule_deferred_flush() {
@@ -138,7 +145,7 @@ class WorkerLinks::WorkerLink final : public QueuedLink {
 
 class WorkerLinks::NetworkLink : public QueuedLink {
  public:
-  using QueuedLink::QueuedLink;
+  NetworkLink(WorkerLinks& links, End end) : QueuedLink(links, end, /*is_batched=*/true) {}
 
   virtual io::PeerChannel* find_channel() = 0;
 
@@ -288,10 +295,12 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
 WorkerLinks::WorkerLinks(Worker& worker)
     : worker_(worker),
       flush_hook_(worker.get_loop(), [this] { flush_links(); }),
-      deferred_flush_timer_(worker.get_loop(), [this] {
-        queued_links_.splice(queued_links_.end(), deferred_links_);
-        flush_hook_.schedule();
-      }) {
+      deferred_flush_timer_(worker.get_loop(),
+                            [this] {
+                              queued_links_.splice(queued_links_.end(), deferred_links_);
+                              flush_hook_.schedule();
+                            }),
+      batch_hook_(worker.get_loop(), kBatchInterval, [this] { send_batch(); }) {
   local_gateway_end_ =
       std::make_unique<LocalLink>(*this, local_primary_end_, Link::End::kConnecting);
   local_primary_end_ =
@@ -311,14 +320,17 @@ void WorkerLinks::flush_links() {
   if (deferred_links_.empty()) deferred_flush_timer_.cancel();
 }
 
+// Requests that other workers have queued during this iteration would otherwise miss the batch.
+void WorkerLinks::send_batch() {
+  for (const auto& link : worker_links_) link->receive_items();
+  queued_links_.splice(queued_links_.end(), batched_links_);
+  send_queued_items();
+}
+
 void WorkerLinks::send_queued_items() {
   if (queued_links_.empty()) return;
   flush_links();
-  worker_.get_loop().get_backend().flush_urgent_sockets();
-}
-
-void WorkerLinks::receive_worker_items() {
-  for (const auto& link : worker_links_) link->receive_items();
+  worker_.get_loop().flush_urgent_streams();
 }
 
 Link::Acceptor WorkerLinks::make_acceptor() {

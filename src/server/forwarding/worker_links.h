@@ -31,20 +31,18 @@ class WorkerLinks {
 
   void accept_connection(io::ReleasedStream connection);
   void accept_proxy_connection(io::ReleasedStream connection);
-  // Sends the links' items now instead of at the end of the iteration.
+  // Sends the items for this node's workers now instead of at the end of the iteration.
   void send_queued_items();
-  // Handles the items that other workers of this node have sent, which needs no system call.
-  void receive_worker_items();
   // Follows a change of the worker's topology.
   void apply_topology();
 
  private:
-  // This link is in `queued_links_` while it has items to send, or in `deferred_links_`.
+  // This link is in one of the three lists below while it has items to send.
   class QueuedLink : public Link,
                      public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    QueuedLink(WorkerLinks& links, End end);
+    QueuedLink(WorkerLinks& links, End end, bool is_batched = false);
 
     virtual void flush() = 0;
 
@@ -53,6 +51,7 @@ class WorkerLinks {
     void schedule_deferred_flush() override;
 
     WorkerLinks& links_;
+    const bool is_batched_;
   };
   class LocalLink;
   class WorkerLink;
@@ -92,12 +91,15 @@ class WorkerLinks {
   void connect_in_advance();
   Link::Acceptor make_acceptor();
   void flush_links();
+  void send_batch();
 
   Worker& worker_;
   LinkList queued_links_;
+  LinkList batched_links_;   // These wait for `batch_hook_`.
   LinkList deferred_links_;  // These have only deferrable items.
   io::IterationHook flush_hook_;
   io::Timer deferred_flush_timer_;
+  io::BatchHook batch_hook_;
   Placement placement_;
   std::unique_ptr<LocalLink> local_gateway_end_;
   std::unique_ptr<LocalLink> local_primary_end_;

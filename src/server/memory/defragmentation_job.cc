@@ -1,5 +1,7 @@
 #include "server/memory/defragmentation_job.h"
 
+#include <algorithm>
+
 #include "server/client_port.h"
 
 namespace keelkv::server {
@@ -22,18 +24,18 @@ void DefragmentationJob::start_pass() {
 
 void DefragmentationJob::run_step() {
   NodeContext& node = worker_.get_node();
-  const auto port = worker_.get_ports().lower_bound(port_index_);
+  // This skips the endpoints' ports, because incrementing the last one's index would overflow.
+  const auto port =
+      std::find_if(worker_.get_ports().lower_bound(port_index_), worker_.get_ports().end(),
+                   [](const auto& entry) { return entry.second->find_shard() != nullptr; });
   if (port == worker_.get_ports().end()) {
     --node.defragmenting_worker_count;
     return;
   }
-  bool is_finished = true;
-  if (const shard::Shard* const shard = port->second->find_shard()) {
-    store::Database* const database = shard->find_database();
-    if (database == nullptr) return retry_timer_.start_after(kOffloadPollInterval);
-    is_finished = !defragmenter_.run_step(*database);
-    node.defragmented_bytes += defragmenter_.take_moved_bytes();
-  }
+  store::Database* const database = port->second->find_shard()->find_database();
+  if (database == nullptr) return retry_timer_.start_after(kOffloadPollInterval);
+  const bool is_finished = !defragmenter_.run_step(*database);
+  node.defragmented_bytes += defragmenter_.take_moved_bytes();
   port_index_ = port->first + (is_finished ? 1 : 0);
   schedule_step();
 }

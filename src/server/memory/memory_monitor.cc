@@ -66,6 +66,7 @@ void MemoryMonitor::sample_memory() {
   node_.is_near_memory_limit = total_bytes >= kNearLimitRatio * limit_bytes;
   node_.compression.bytes_until_pressure =
       static_cast<std::int64_t>((kHighPressureRatio * limit_bytes) - used_bytes);
+  node_.compression.is_at_memory_limit = used_bytes >= limit_bytes;
   node_.compression.pressure = classify_memory_use(static_cast<double>(used_bytes) / limit_bytes);
 
   // The workers read this for every request, so it is written only when it changes.

@@ -29,6 +29,8 @@ struct CompressionContext {
   // Expansions raise `pressure` themselves once they have taken this much, because the thread that
   // measures the memory can be late.
   std::atomic<std::int64_t> bytes_until_pressure = INT64_MAX;
+  // A full node trains no dictionary, because samples and training take several MiB unreserved.
+  std::atomic<bool> is_at_memory_limit = false;
   std::atomic<std::size_t> task_count = 0;
   DictionaryTrainer trainer = {};
   RejectionFilter rejection_filter = {};

@@ -308,7 +308,7 @@ void KeyCompressor::submit_batch() {
   ++context_->task_count;
   submitted_batches_.push_back(open_batch_);
   context_->run_task([batch = std::exchange(open_batch_, nullptr), context = context_] {
-    batch->compress_values(context->trainer, /*may_train=*/true);
+    batch->compress_values(context->trainer, /*may_train=*/!context->is_at_memory_limit);
     --context->task_count;
   });
 }

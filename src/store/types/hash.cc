@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <memory>
 #include <vector>
 
@@ -26,6 +27,10 @@ constexpr std::size_t kMaxPackedBytes = 48 * 1024;
 //   tag = kInlineNameFlag | fingerprint,  record = name size (1 byte), name, value
 constexpr std::uint16_t kInlineNameFlag = 0x8000;
 static_assert(kMaxSharedNameCount <= kInlineNameFlag);
+
+std::uint16_t make_inline_tag(std::uint64_t name_hash) {
+  return kInlineNameFlag | (name_hash >> 49);
+}
 
 inline HashField decode_field(std::uint16_t tag, std::string_view record) {
   if (tag < kInlineNameFlag) return {get_shared_name(tag), record};
@@ -58,7 +63,7 @@ class PackedName {
   explicit PackedName(std::string_view name)
       : name_(name),
         hash_(compute_key_hash(name)),
-        inline_tag_(kInlineNameFlag | (hash_ >> 49)),
+        inline_tag_(make_inline_tag(hash_)),
         tag_(find_shared_name(name, hash_).value_or(inline_tag_)) {}
 
   std::uint64_t get_hash() const { return hash_; }
@@ -165,6 +170,71 @@ std::optional<Hash> Hash::try_pack_fields(std::span<const HashField> fields, boo
   char* record = hash.storage_.get_packed().insert_records(0, tags, record_sizes);
   for (std::size_t index = 0; index < fields.size(); ++index)
     record = write_record(record, tags[index], fields[index]);
+  return hash;
+}
+
+std::string Hash::encode_packed_fields() const {
+  if (!is_packed() || empty()) return {};
+  const PackedArray& fields = storage_.get_packed();
+  std::size_t record_bytes = 0;
+  fields.for_each([&](std::uint16_t tag, std::string_view record) {
+    record_bytes += get_record_bytes(kInlineNameFlag, decode_field(tag, record));
+  });
+  if (record_bytes + (fields.size() * PackedArray::kOverheadBytesPerRecord) > kMaxPackedBytes)
+    return {};
+  const std::size_t header_bytes = (1 + fields.size()) * sizeof(std::uint16_t);
+  std::string bytes(header_bytes + record_bytes, '\0');
+  char* header = bytes.data();
+  char* output = header + header_bytes;
+  store_unaligned(header, static_cast<std::uint16_t>(fields.size()));
+  fields.for_each([&](std::uint16_t tag, std::string_view record) {
+    char* const end = write_record(output, kInlineNameFlag, decode_field(tag, record));
+    header += sizeof(std::uint16_t);
+    store_unaligned(header, static_cast<std::uint16_t>(end - output));
+    output = end;
+  });
+  return bytes;
+}
+
+// The names stay inline, because looking each up among the shared ones would take most of the time.
+std::optional<Hash> Hash::decode_packed_fields(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const std::size_t field_count = reader.read_fixed<std::uint16_t>();
+  const std::string_view encoded_sizes = reader.read_bytes(field_count * sizeof(std::uint16_t));
+  const std::string_view records = reader.get_remaining();
+  if (reader.has_failed() || field_count == 0 ||
+      records.size() + (field_count * PackedArray::kOverheadBytesPerRecord) > kMaxPackedBytes) {
+    return std::nullopt;
+  }
+  std::vector<std::uint16_t> numbers(2 * field_count);
+  const std::span tags = std::span(numbers).first(field_count);
+  const std::span record_sizes = std::span(numbers).last(field_count);
+  std::memcpy(record_sizes.data(), encoded_sizes.data(), encoded_sizes.size());
+  NameHashSet name_hashes(field_count);
+  bool can_copy_records = field_count <= kMaxPackedFieldCount.get();
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < field_count; offset += record_sizes[index++]) {
+    const std::string_view record = records.substr(offset, record_sizes[index]);
+    if (record.size() != record_sizes[index] || record.empty() ||
+        static_cast<std::uint8_t>(record[0]) >= record.size()) {
+      return std::nullopt;
+    }
+    const HashField field = decode_field(kInlineNameFlag, record);
+    const std::uint64_t name_hash = compute_key_hash(field.name);
+    can_copy_records &= is_packable(field) && name_hashes.try_insert(name_hash);
+    tags[index] = make_inline_tag(name_hash);
+  }
+  if (offset != records.size()) return std::nullopt;
+  Hash hash;
+  if (can_copy_records) {
+    store_bytes(hash.storage_.get_packed().insert_records(0, tags, record_sizes), records);
+    return hash;
+  }
+  ByteReader record_reader(records);
+  for (const std::uint16_t size : record_sizes) {
+    if (!hash.set(decode_field(kInlineNameFlag, record_reader.read_bytes(size))))
+      return std::nullopt;
+  }
   return hash;
 }
 

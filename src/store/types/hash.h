@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "store/types/packed_or_large.h"
@@ -37,6 +38,8 @@ class Hash {
   // fields do not fit the packed form.
   static std::optional<Hash> try_pack_fields(std::span<const HashField> fields,
                                              bool are_distinct = false);
+  // Reverses encode_packed_fields(). Returns nullopt if `bytes` is malformed or repeats a name.
+  static std::optional<Hash> decode_packed_fields(std::string_view bytes);
 
   Hash();
   Hash(Hash&& other) noexcept;
@@ -85,6 +88,10 @@ class Hash {
   std::uint64_t scan(std::uint64_t cursor, std::size_t count, Visitor visit) const;
   // Returns a field selected by `random`. Precondition: !empty().
   HashField select_field(std::uint64_t random) const;
+
+  // Returns the fields in a form that another process decodes with one copy, or an empty string if
+  // they do not fit the packed form. docs/contributors/formats/decisions.md specifies the bytes.
+  std::string encode_packed_fields() const;
 
   // Prepares an empty hash for a bulk load of `field_count` fields.
   void reserve(std::size_t field_count);

@@ -76,24 +76,6 @@ def test_requests_of_a_client_that_closes_at_once_still_execute(connect, tags):
     assert client.socket.recv(1) == b""
 
 
-def test_several_slots_are_refused_without_an_effect(connect, tags):
-    first, second, _ = tags
-    client = connect()
-    for commands in [
-        [("MSET", first, 1, second, 1)],
-        [("BLPOP", first, second, 0)],
-        make_block(("SET", first, 1), ("SET", second, 1)),
-        [("WATCH", second), *make_block(("SET", first, 1))],
-    ]:
-        assert client.execute_pipeline(commands)[-1].code == "CROSSSLOT"
-    replies = client.execute_pipeline(
-        [("WATCH", first), ("WATCH", second), *make_block(("SET", first, 1))]
-    )
-    assert (replies[1].code, replies[-1]) == ("CROSSSLOT", None)
-    assert client.execute_pipeline([("GET", first), ("GET", second)]) == [None, None]
-    assert client.execute_pipeline(make_block(("SET", first, 1)))[-1] == ["OK"]
-
-
 def test_block_executes_connection_commands_in_any_position(connect, tags):
     increment, get_name = ("INCR", tags[2]), ("CLIENT", "GETNAME")
     commands = [
@@ -147,7 +129,9 @@ def test_blocked_command_ends_with_an_element_a_timeout_an_unblock_or_a_disconne
 
     block(client)
     client.send_command("INCR", tags[0])
-    assert connect().execute_pipeline([("GET", tags[0]), ("RPUSH", key, "first")]) == [None, 1]
+    # A cluster endpoint does not order a pipeline across slots.
+    producer = connect()
+    assert [producer.execute("GET", tags[0]), producer.execute("RPUSH", key, "first")] == [None, 1]
     assert [client.read_reply(), client.read_reply()] == [[key, "first"], 1]
     assert client.execute("BLPOP", key, 0.01) is None
     block(client)

@@ -1,12 +1,15 @@
 """Neither the endpoints nor the router repeat the published bugs of Redis proxies."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
 from harness import ENDPOINT_KINDS, Connection, ReplyError, encode_command, wait_until
 from harness.info import read_info
+from harness.keyspace import add_keys
+from harness.transactions import find_shard_keys
 
 MIB = 2**20
 
@@ -27,8 +30,13 @@ def connect(routed_cluster, address):
         yield open_connection
 
 
-def test_stopped_script_shifts_no_reply(connect, routed_cluster):
-    keys = [routed_cluster.find_key_in_shard(shard_id) for shard_id in range(3)]
+@pytest.fixture(scope="module")
+def shard_keys(routed_cluster):
+    return find_shard_keys(routed_cluster)
+
+
+def test_stopped_script_shifts_no_reply(connect, shard_keys):
+    keys = shard_keys
     clients = [connect() for _ in range(6)]
     for index, client in enumerate(clients):
         if index == 0:
@@ -156,3 +164,64 @@ def test_only_a_subscriber_that_does_not_read_is_closed(connect):
         return publisher.execute("PUBSUB", "NUMSUB", "flood") == ["flood", 1]
 
     wait_until(is_one_left, "the stalled subscriber is closed", interval_s=0)
+
+
+def test_msetnx_sets_nothing_if_any_shard_has_a_key(client, shard_keys):
+    first, second, third = shard_keys
+    for existing_key in shard_keys:
+        client.execute("SET", existing_key, "old")
+        assert client.execute("MSETNX", first, 1, second, 2, third, 3) == 0
+        assert client.execute("DEL", *shard_keys) == 1
+    assert client.execute("MSETNX", first, 1, second, 2, third, 3) == 1
+    assert client.execute("MGET", *shard_keys) == ["1", "2", "3"]
+
+
+def test_page_of_a_scan_can_be_deleted(client):
+    add_keys(client, 200)
+    cursor = None
+    while cursor != "0":
+        cursor, page = client.execute("SCAN", cursor or 0, "COUNT", 50)
+        assert not page or client.execute("DEL", *page) == len(page)
+    assert client.execute("DBSIZE") == 0
+
+
+def test_block_across_shards_has_keyless_commands_in_any_position(connect, shard_keys):
+    subscriber = connect()
+    subscriber.execute("SUBSCRIBE", "news")
+    commands = [("PUBLISH", "news", "start")]
+    for key in shard_keys:
+        commands += [("INCR", key), ("PUBLISH", "news", key)]
+    replies = connect().execute_pipeline([("MULTI",), *commands, ("EXEC",)])[-1]
+    assert replies[1::2] == [1, 1, 1]
+    assert [subscriber.read_reply()[2] for _ in range(4)] == ["start", *shard_keys]
+
+
+def test_mget_never_shows_a_later_increment_without_an_earlier_one(connect, shard_keys):
+    writer, reader = connect(), connect()
+
+    def increment_keys():
+        for key in shard_keys * 30:
+            writer.execute("INCR", key)
+
+    with ThreadPoolExecutor() as executor:
+        increments = executor.submit(increment_keys)
+        while not increments.done():
+            first, second, third = (
+                int(value or 0) for value in reader.execute("MGET", *shard_keys)
+            )
+            assert first >= second >= third >= first - 1
+        increments.result()
+
+
+def test_replica_never_shows_a_part_that_does_not_commit(routed_cluster, connect, shard_keys):
+    client, other_client = connect(), connect()
+    for watched_key in shard_keys:
+        client.execute("WATCH", watched_key)
+        other_client.execute("SET", watched_key, "other")
+        writes = [("SET", f"{{{key}}}aborted", 1) for key in shard_keys]
+        assert client.execute_pipeline([("MULTI",), *writes, ("EXEC",)])[-1] is None
+    client.execute("MSET", *(word for key in shard_keys for word in (key, "last")))
+    for shard_id, key in enumerate(shard_keys):
+        with routed_cluster.connect_to_replica(shard_id) as replica:
+            wait_until(lambda: replica.execute("GET", key) == "last", "the replica has its part")
+            assert replica.execute("EXISTS", f"{{{key}}}aborted") == 0

@@ -170,6 +170,51 @@ def test_pipeline_whose_replies_are_lost_executes_once_and_in_order(setup, kind)
     assert client.execute("GET", f"{kind}:0") == "20"
 
 
+@pytest.mark.parametrize("kind", ["cluster", "standalone"])
+@pytest.mark.parametrize("read_count", [1, 2])
+def test_pipeline_of_large_reads_and_writes_is_accepted_before_its_replies_are_read(
+    setup, kind, read_count
+):
+    setup.start_proxied_router(kind)
+    client, key, value = setup.connect(), f"interleaved:{kind}", "v" * 100_000
+    client.execute("SET", key, value)
+    send_pipeline(client, ([("GET", key)] * read_count + [("SET", key, value)]) * 300)
+    for expected_reply in ([value] * read_count + ["OK"]) * 300:
+        assert client.read_reply() == expected_reply
+
+
+@pytest.mark.parametrize("kind", ["cluster", "standalone"])
+@pytest.mark.parametrize("first_step", range(4))
+def test_transaction_across_shards_whose_reply_is_lost_executes_once(setup, kind, first_step):
+    setup.start_proxied_router(kind)
+    client = setup.connect()
+    a, b = (setup.cluster.find_key_in_shard(shard, f"{kind}{first_step}:") for shard in (0, 1))
+    script = "redis.call('INCR', ARGV[1]) return redis.call('INCR', KEYS[1])"
+    # The first transaction of the pipeline is the one that the router resends after its execution.
+    steps = [
+        [("MULTI",), ("INCR", a), ("INCR", b), ("EXEC",)],
+        [("EVAL", script, 2, b, a, a)],
+        [("EVAL", f"{script} -- {kind}{first_step}", 1, a, b)],
+        [("IDEMPOTENT", a, "INCR", b), ("INCR", a)],
+    ]
+    commands = []
+    for step in steps[first_step:] + steps[:first_step]:
+        commands += [*step, ("MGET", a, b)]
+    setup.proxy.drop_replies()
+    replies = client.execute_pipeline(commands)
+    values = [reply for command, reply in zip(commands, replies) if command[0] == "MGET"]
+    assert values == [[str(count)] * 2 for count in range(1, 5)]
+
+
+def test_executed_block_with_watches_of_several_shards_is_no_conflict(setup):
+    setup.start_proxied_router()
+    client = setup.connect()
+    a, b = (setup.cluster.find_key_in_shard(shard, "spread") for shard in (0, 1))
+    client.execute_pipeline([("WATCH", a, b), ("MULTI",), ("INCR", b)])
+    setup.proxy.drop_replies()
+    assert (client.execute("EXEC"), client.execute("GET", b)) in (([1], "1"), (None, None))
+
+
 def test_resend_shortens_the_timeout_only_of_a_blocking_command(setup):
     setup.start_proxied_router()
     client, consumer = setup.connect(), setup.connect()

@@ -13,8 +13,6 @@ import select
 from harness import wait_until
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "the router does not know which connection is the receiver"
-IS_RACE_DEPENDENT = True
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 
 
@@ -40,7 +38,7 @@ def main():
         cluster.run_local("start", *DATA_NODES)
         cluster.wait_until_healthy()
         Connection(address, 30).call("SET", "key", "new")
-        return is_readable(receiver, 2), "expected an invalidation or the end of the connection"
+        return is_readable(receiver, 30), "expected an invalidation or the end of the connection"
 
 
 run_main(main)

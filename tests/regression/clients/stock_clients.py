@@ -13,8 +13,8 @@ BACKEND_PROLOGUE = """
 import json, sys
 sys.path.insert(0, sys.argv[1])
 from backend import GameBackend, Match, Trade
-from redis import RedisCluster
-backend = GameBackend(RedisCluster.from_url("redis://" + sys.argv[2], decode_responses=True))
+from redis import Redis
+backend = GameBackend(Redis.from_url("redis://" + sys.argv[2], decode_responses=True))
 is_control = sys.argv[3] == "True"
 """
 CONSUMER_PROGRAM = """
@@ -31,10 +31,11 @@ process.stdin.on('end', () => process.exit()).resume();
 """
 
 
-def run_backend_program(address, program, is_control):
+def run_backend_program(cluster, program, is_control):
     """Runs `program` with `backend` and `is_control` defined, and returns the JSON value that it
     prints last.
     """
+    address = cluster.get_status()["sites"][0]["standalone_endpoints"][0]
     result = subprocess.run(
         [
             CLIENT_PYTHON,

@@ -29,7 +29,7 @@ print(json.dumps([standing.rating for standing in backend.get_standings(0, 2)]))
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:
-        ratings = run_backend_program(cluster.address, PROGRAM, IS_CONTROL)
+        ratings = run_backend_program(cluster, PROGRAM, IS_CONTROL)
         return ratings == [510, 510], f"expected the ratings [510, 510], got {ratings}"
 
 

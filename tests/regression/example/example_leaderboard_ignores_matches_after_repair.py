@@ -18,7 +18,7 @@ print(json.dumps([backend.get_inventory("ada")["rating"], backend.get_standings(
 
 def settle_matches(cluster, changes):
     """Returns the rating in the inventory and the rating on the leaderboard."""
-    return run_backend_program(cluster.address, PROGRAM.format(changes=changes), IS_CONTROL)
+    return run_backend_program(cluster, PROGRAM.format(changes=changes), IS_CONTROL)
 
 
 def main():

@@ -24,7 +24,7 @@ print(json.dumps([[row.player, row.rating] for row in backend.get_standings(0, 1
 
 def main():
     with Cluster(3, "--workers", 1) as cluster:
-        standings = run_backend_program(cluster.address, PROGRAM, IS_CONTROL)
+        standings = run_backend_program(cluster, PROGRAM, IS_CONTROL)
         expected = [["bob", 800], ["ada", 510]]
         return standings == expected, f"expected the standings {expected}; got {standings}"
 

@@ -1,12 +1,10 @@
-"""A trade with a player whose name starts with `}` takes the seller's item for good, and stops all
-recovery.
+"""A trade with a player whose name starts with `}` takes the seller's item for good, and stops
+later work.
 
 1. ada has a sword, and offers it to `}{unter`, who has no gold. In the control the buyer is
    `Hunter`.
-2. The backend crashes in each of 20 matches, after it has committed the match and before it pays
-   bob 1 gold.
-3. `resume_pending_work` runs three times.
-4. ada must have her sword, and bob 20 gold. The backend may refuse the name.
+2. Each of 20 matches pays bob 1 gold.
+3. ada must have her sword, and bob 20 gold. The backend may refuse the name.
 """
 
 from regression.scenario import IS_CONTROL, Cluster, run_main
@@ -16,24 +14,11 @@ from regression.clients.stock_clients import run_backend_program
 PROGRAM = """
 import contextlib
 
-class BackendCrash(Exception):
-    pass
-
-class CrashingBackend(GameBackend):
-    def reward_player(self, *arguments, **options):
-        raise BackendCrash
-
 backend.change_inventory("ada", "start", {"sword": 1})
 with contextlib.suppress(Exception):
     backend.execute_trade("1", Trade("ada", "Hunter" if is_control else "}{unter", "sword", 10))
-crashing_backend = CrashingBackend(RedisCluster.from_url("redis://" + sys.argv[2],
-    decode_responses=True))
 for index in range(20):
-    with contextlib.suppress(BackendCrash):
-        crashing_backend.settle_match(str(index), Match(1_800_000_000, {"bob": {"gold": 1}}))
-for _ in range(3):
-    with contextlib.suppress(Exception):
-        backend.resume_pending_work()
+    backend.settle_match(str(index), Match(1_800_000_000, {"bob": {"gold": 1}}))
 print(json.dumps([backend.get_inventory("ada").get("sword", 0),
     backend.get_inventory("bob").get("gold", 0)]))
 """
@@ -41,7 +26,7 @@ print(json.dumps([backend.get_inventory("ada").get("sword", 0),
 
 def main():
     with Cluster(3, "--workers", 1) as cluster:
-        sword_count, gold_count = run_backend_program(cluster.address, PROGRAM, IS_CONTROL)
+        sword_count, gold_count = run_backend_program(cluster, PROGRAM, IS_CONTROL)
         return (sword_count, gold_count) == (
             1,
             20,

@@ -23,7 +23,7 @@ print(json.dumps([[row.player, row.rating] for row in backend.get_standings(0, 1
 
 def main():
     with Cluster(3, "--workers", 1) as cluster:
-        standings = run_backend_program(cluster.address, PROGRAM, IS_CONTROL)
+        standings = run_backend_program(cluster, PROGRAM, IS_CONTROL)
         expected = [["ada", 50], ["bob", 50]]
         return standings == expected, f"expected the standings {expected}; got {standings}"
 

@@ -27,7 +27,7 @@ print(json.dumps(backend.get_inventory("ann")["rating"]))
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:
-        rating = run_backend_program(cluster.address, PROGRAM, IS_CONTROL)
+        rating = run_backend_program(cluster, PROGRAM, IS_CONTROL)
     expected_rating = 550 if IS_CONTROL else 600
     return rating == expected_rating, f"expected the rating {expected_rating}, got {rating}"
 

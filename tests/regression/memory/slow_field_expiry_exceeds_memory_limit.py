@@ -17,8 +17,6 @@ from regression.support.limit_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, HealthyCluster, run_main
 
-KNOWN_ISSUE = "compression batches and other buffers take no reservation"
-IS_RACE_DEPENDENT = True
 HASH_COUNT = 2000
 SETTINGS = ["data_nodes.max_memory=128MiB", "log.lease_duration=5s", "server.write_timeout=20s"]
 

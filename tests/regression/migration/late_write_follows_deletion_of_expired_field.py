@@ -3,9 +3,6 @@
 from regression.migration.expired_field_deletions import count_different_deadlines
 from regression.scenario import run_main
 
-KNOWN_ISSUE = "the key is absent on the target when the import sets its deadline"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     count = count_different_deadlines(write_delay_s=0.03)

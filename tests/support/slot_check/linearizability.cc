@@ -21,7 +21,8 @@ std::string describe_operation(const Operation& operation) {
               ? fmt::format("answered {} at {} ms", operation.end.sequence, operation.end.time_ms)
               : "outcome unknown";
   if (operation.may_be_stale) text += ", may be stale";
-  if (operation.predecessor_index) text += fmt::format(", after #{}", *operation.predecessor_index);
+  for (const std::size_t index : operation.predecessor_indexes)
+    text += fmt::format(", after #{}", index);
   for (std::size_t index = 0; index < operation.commands.size(); ++index) {
     text += fmt::format("\n    {:?}", fmt::join(operation.commands[index], " "));
     if (index < operation.replies.size())
@@ -106,8 +107,8 @@ class OrderSearch {
 
   bool may_be_next(std::size_t index) const {
     const Operation& operation = operations_[index];
-    if (is_ordered_[index] ||
-        (operation.predecessor_index && !is_ordered_[*operation.predecessor_index]))
+    const auto is_ordered = [this](std::size_t other) -> bool { return is_ordered_[other]; };
+    if (is_ordered(index) || !std::ranges::all_of(operation.predecessor_indexes, is_ordered))
       return false;
     return operation.may_be_stale || operation.start.sequence < find_next_end().sequence;
   }

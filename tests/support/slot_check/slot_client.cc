@@ -21,14 +21,33 @@ constexpr std::string_view kScript =
     "end return replies";
 
 Command make_script(const CommandGenerator& generator, const std::vector<Command>& commands,
-                    bool is_write) {
-  Command script{is_write ? "EVAL" : "EVAL_RO", std::string(kScript), "1",
-                 generator.get_key_name(0)};
+                    bool is_write, std::size_t declared_key_count) {
+  Command script{is_write ? "EVAL" : "EVAL_RO", std::string(kScript),
+                 std::to_string(declared_key_count)};
+  for (std::size_t key_index = 0; key_index < declared_key_count; ++key_index)
+    script.push_back(generator.get_key_name(key_index));
   for (const Command& command : commands) {
     script.push_back(std::to_string(command.size()));
     script.insert(script.end(), command.begin(), command.end());
   }
   return script;
+}
+
+// Returns the slots of the keys that `request` names. A script names only those that it declares.
+std::set<Slot> list_slots(const Request& request) {
+  std::set<Slot> slots;
+  const CommandGenerator& generator = request.group->generator;
+  for (const Command& command :
+       std::span(request.get_operation().commands).subspan(request.watched_count)) {
+    const std::size_t word_count =
+        command.front().starts_with("EVAL") ? 3 + std::stoul(command[2]) : command.size();
+    for (std::size_t key_index = 0; key_index < generator.get_key_count(); ++key_index) {
+      const std::string& name = generator.get_key_name(key_index);
+      if (std::ranges::count(std::span(command).first(word_count), name) > 0)
+        slots.insert(get_key_slot(name));
+    }
+  }
+  return slots;
 }
 
 // A pop in a transaction does not block, and BLMOVE loses no element with a late reply.
@@ -44,9 +63,10 @@ Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservation
                                  "UNAVAILABLE ",     "LOADING ",
                                  "EXECABORT ",       "disks of the log nodes are full",
                                  "its writes undone"};
-  constexpr std::array kReservationRefusals{"disks of the log nodes have no room",
-                                            "would exceed 'maxmemory'",
-                                            "needs more memory than 'maxmemory'"};
+  constexpr std::array kReservationRefusals{
+      "disks of the log nodes have no room", "would exceed 'maxmemory'",
+      "has no memory or log space", "used memory > 'maxmemory'",
+      "needs more memory than 'maxmemory'"};
   if (!reply.is_error()) return Outcome::kAnswered;
   if (reply.text.starts_with("UNCERTAIN")) return Outcome::kUnknown;
   const auto is_in_reply = [&](const char* text) { return reply.text.contains(text); };
@@ -57,13 +77,13 @@ Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservation
 
 }  // namespace
 
-SlotClient::SlotClient(SlotWorkload& workload, std::string hash_tag, bool is_replica_reader,
+SlotClient::SlotClient(SlotWorkload& workload, std::string hash_tag, ClientKind kind,
                        std::function<void(Command)> send_command)
     : workload_(workload),
       hash_tag_(std::move(hash_tag)),
-      is_replica_reader_(is_replica_reader),
+      kind_(kind),
       send_command_(std::move(send_command)) {
-  if (!is_replica_reader) return;
+  if (!is_replica_reader()) return;
   attempts_.push_back({.reply_count = 1});
   send_command_({"READONLY"});
 }
@@ -77,27 +97,37 @@ SlotClient::~SlotClient() {
 void SlotClient::start_operation() {
   if (attempts_.size() == kMaxPipelineLength || (!attempts_.empty() && attempts_.back().has_watch))
     return;
-  if (!is_replica_reader_) {
+  if (!is_replica_reader()) {
     if (const auto request = workload_.take_repeated_request(hash_tag_))
       return send_request(*request);
   }
   if (workload_.is_auditing()) return;
 
   KeyGroup& group = workload_.get_current_group(hash_tag_);
-  const bool is_write = !is_replica_reader_ && group.unknown_write_count < kMaxUnknownWriteCount &&
+  const bool is_write = !is_replica_reader() && group.unknown_write_count < kMaxUnknownWriteCount &&
                         workload_.draw_index(2) == 0;
   if (is_write && workload_.draw_index(10) == 0) return start_watch(group);
   const std::size_t command_count = workload_.draw_index(5) < 3 ? 1 : 2 + workload_.draw_index(4);
   std::vector<Command> commands = generate_commands(group, command_count, is_write);
-  if (command_count > 1 && workload_.draw_index(4) == 0)
-    commands = {make_script(group.generator, commands, is_write)};
+  if (is_write && command_count == 1 && group.generator.has_expiring_key() &&
+      workload_.draw_index(4) == 0)
+    commands = {group.generator.generate_deadline_write(workload_.make_timestamp().time_ms)};
+  if (command_count > 1 && workload_.draw_index(4) == 0) {
+    const bool declares_all_keys =
+        group.generator.has_several_slots() && workload_.draw_index(2) == 0;
+    commands = {make_script(group.generator, commands, is_write,
+                            declares_all_keys ? group.generator.get_key_count() : 1)};
+  }
   Request request = workload_.add_operation(
       group,
-      {.commands = std::move(commands), .is_write = is_write, .may_be_stale = is_replica_reader_});
+      {.commands = std::move(commands), .is_write = is_write, .may_be_stale = is_replica_reader()});
   request.is_block = request.get_operation().commands.size() > 1;
-  if (is_write && workload_.draw_index(3) == 0)
-    request.token = hash_tag_ + "token" + std::to_string(request.get_operation().start.sequence);
+  if (is_write && workload_.draw_index(3) == 0) add_token(request);
   send_request(request);
+}
+
+void SlotClient::add_token(Request& request) const {
+  request.token = hash_tag_ + "token" + std::to_string(request.get_operation().start.sequence);
 }
 
 std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t count,
@@ -109,12 +139,19 @@ std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t 
       workload_.draw_index(3) == 0)
     return group.generator.generate_use_of_restored_value(workload_.make_timestamp().time_ms);
   std::vector<Command> commands;
+  if (!is_write && count > 1 && group.generator.has_several_slots() &&
+      workload_.draw_index(2) == 0) {
+    for (std::size_t key_index = 0; key_index < group.generator.get_key_count(); ++key_index)
+      commands.push_back(group.generator.make_value_read(key_index));
+    return commands;
+  }
   // A block that writes one key leaves the keys that it reads unlocked.
-  const bool writes_one_key = workload_.draw_index(3) > 0;
+  const bool writes_one_key =
+      workload_.draw_index(3) > (group.generator.has_several_slots() ? 1 : 0);
   std::size_t key_index = 0;
   while (commands.size() < count) {
     if (commands.empty() || !writes_one_key)
-      key_index = workload_.draw_index(CommandGenerator::kKeyCount);
+      key_index = workload_.draw_index(group.generator.get_key_count());
     commands.push_back(
         is_write && (commands.empty() || workload_.draw_index(3) > 0)
             ? group.generator.generate_write(key_index, workload_.make_timestamp().time_ms)
@@ -122,17 +159,21 @@ std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t 
   }
   // These replies show which concurrent writes of the other keys precede the block.
   if (is_write && count > 1 && writes_one_key && workload_.draw_index(2) == 0) {
-    for (std::size_t offset = 1; offset < CommandGenerator::kKeyCount; ++offset)
+    for (std::size_t offset = 1; offset < group.generator.get_key_count(); ++offset)
       commands.push_back(group.generator.make_value_read(key_index + offset));
   }
   return commands;
 }
 
 void SlotClient::start_watch(KeyGroup& group) {
-  const std::size_t key_index = workload_.draw_index(CommandGenerator::kKeyCount);
+  const std::size_t key_index = workload_.draw_index(group.generator.get_key_count());
+  Command watch{"WATCH", group.generator.get_key_name(key_index)};
+  if (group.generator.has_several_slots() && workload_.draw_index(2) == 0)
+    watch.insert(watch.begin() + 1 + workload_.draw_index(2),
+                 group.generator.get_key_name(key_index + 1));
   send_request(workload_.add_operation(
                    group, {.commands = {group.generator.make_full_read(key_index).back()}}),
-               {{"WATCH", group.generator.get_key_name(key_index)}});
+               {watch});
   attempts_.back().has_watch = true;
 }
 
@@ -152,6 +193,7 @@ void SlotClient::finish_watch(const Attempt& attempt, Outcome outcome) {
       group, {.commands = std::move(commands), .replies = read.replies, .is_write = true});
   request.watched_count = 1;
   request.is_block = true;
+  if (group.generator.has_several_slots() && workload_.draw_index(3) == 0) add_token(request);
   send_request(request);
 }
 
@@ -203,7 +245,7 @@ void SlotClient::read_keys_of_overtaken_write(const Request& write) {
       *group.pending_write_indexes.begin() > write.operation_index) {
     return;
   }
-  for (std::size_t key_index = 0; key_index < CommandGenerator::kKeyCount; ++key_index) {
+  for (std::size_t key_index = 0; key_index < group.generator.get_key_count(); ++key_index) {
     send_request(
         workload_.add_operation(group, {.commands = {group.generator.make_value_read(key_index)}}));
   }
@@ -227,12 +269,19 @@ Outcome SlotClient::store_replies(const Request& request, resp::Reply last_reply
   } else {
     operation.replies.push_back(std::move(last_reply));
   }
-  // An earlier attempt of a repeated request may have taken effect on another connection.
-  if (last_answered_request_ && last_answered_request_->group == request.group &&
-      !request.is_repeated)
-    operation.predecessor_index = last_answered_request_->operation_index;
-  last_answered_request_ = request;
+  record_order(request);
   return outcome;
+}
+
+void SlotClient::record_order(const Request& request) {
+  for (const Slot slot :
+       kind_ == ClientKind::kSlotOrder ? list_slots(request) : std::set<Slot>{0}) {
+    Request& last = last_answered_requests_[slot];
+    // An earlier attempt of a repeated request may have taken effect on another connection.
+    if (last.group == request.group && !request.is_repeated)
+      request.get_operation().predecessor_indexes.insert(last.operation_index);
+    last = request;
+  }
 }
 
 }  // namespace keelkv::slot_check

@@ -1,15 +1,22 @@
 #pragma once
 
+#include "base/slot.h"
 #include "support/slot_check/slot_workload.h"
 
 namespace keelkv::slot_check {
+
+enum class ClientKind : std::uint8_t {
+  kTotalOrder,     // All requests of the connection take effect in order.
+  kSlotOrder,      // Only those that share a slot do.
+  kReplicaReader,  // It sends READONLY, and only reads.
+};
 
 // The protocol of one connection, which sends commands, scripts and MULTI blocks, with and without
 // tokens and WATCH, for the keys of one hash tag.
 class SlotClient {
  public:
-  // `send_command` must not call this object. A replica reader sends READONLY, and only reads.
-  SlotClient(SlotWorkload& workload, std::string hash_tag, bool is_replica_reader,
+  // `send_command` must not call this object.
+  SlotClient(SlotWorkload& workload, std::string hash_tag, ClientKind kind,
              std::function<void(Command)> send_command);
   SlotClient(const SlotClient&) = delete;
   SlotClient& operator=(const SlotClient&) = delete;
@@ -36,18 +43,21 @@ class SlotClient {
   };
 
   std::vector<Command> generate_commands(KeyGroup& group, std::size_t count, bool is_write);
+  void add_token(Request& request) const;
   void start_watch(KeyGroup& group);
   void finish_watch(const Attempt& attempt, Outcome outcome);
   void send_request(const Request& request, std::vector<Command> preceding_commands = {});
   void read_keys_of_overtaken_write(const Request& write);
   Outcome store_replies(const Request& request, resp::Reply last_reply);
+  void record_order(const Request& request);
+  bool is_replica_reader() const { return kind_ == ClientKind::kReplicaReader; }
 
   SlotWorkload& workload_;
   const std::string hash_tag_;
-  const bool is_replica_reader_;
+  const ClientKind kind_;
   const std::function<void(Command)> send_command_;
   std::deque<Attempt> attempts_;
-  std::optional<Request> last_answered_request_;
+  std::map<Slot, Request> last_answered_requests_;  // With total order, all are in slot 0.
   bool was_last_request_refused_ = false;
 };
 

@@ -1,4 +1,4 @@
-// The requests that clients have sent for a few keys of one slot, and their replies.
+// The requests that clients have sent for a few keys, and their replies.
 #pragma once
 
 #include <cstdint>
@@ -38,8 +38,8 @@ struct Operation {
   Outcome outcome = Outcome::kUnknown;
   Timestamp start = {};
   Timestamp end = {};
-  // The answered operation at this index precedes this one on its connection.
-  std::optional<std::size_t> predecessor_index = {};
+  // The answered operations at these indexes precede this one in its connection's order.
+  std::set<std::size_t> predecessor_indexes = {};
 };
 
 // The keys do not exist before the first operation.

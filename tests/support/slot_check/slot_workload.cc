@@ -9,6 +9,7 @@
 namespace keelkv::slot_check {
 namespace {
 
+constexpr std::size_t kMinKeyCount = 3;
 constexpr std::size_t kAnswersPerGroup = 80;
 constexpr std::size_t kMaxAbandonedWriteCount = 3;
 
@@ -21,7 +22,7 @@ void SlotWorkload::start_audit() {
   for (auto& [hash_tag, slot] : slots_by_tag_) {
     for (KeyGroup& group : slot.groups) {
       std::vector<Command> commands;
-      for (std::size_t key_index = 0; key_index < CommandGenerator::kKeyCount; ++key_index)
+      for (std::size_t key_index = 0; key_index < group.generator.get_key_count(); ++key_index)
         std::ranges::move(group.generator.make_full_read(key_index), std::back_inserter(commands));
       Request request = add_operation(group, {.commands = std::move(commands)});
       request.is_block = request.is_repeated = true;
@@ -50,11 +51,22 @@ std::size_t SlotWorkload::count_operations(Outcome outcome) const {
   return count;
 }
 
+std::vector<std::string> SlotWorkload::draw_key_names(const std::string& prefix) {
+  std::vector<std::string> names(kMinKeyCount + (spread_tags_.empty() ? 0 : draw_index(3)));
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (!spread_tags_.empty()) names[index] = spread_tags_[draw_index(spread_tags_.size())];
+    names[index] += prefix + std::to_string(index);
+  }
+  return names;
+}
+
 KeyGroup& SlotWorkload::get_current_group(const std::string& hash_tag) {
   std::deque<KeyGroup>& groups = slots_by_tag_[hash_tag].groups;
   if (groups.empty() || groups.back().answered_count >= kAnswersPerGroup ||
       groups.back().abandoned_write_count >= kMaxAbandonedWriteCount) {
-    groups.emplace_back(random_(), fmt::format("{}{}:", hash_tag, groups.size()), model_);
+    const std::uint64_t seed = random_();
+    groups.emplace_back(seed, draw_key_names(fmt::format("{}{}:", hash_tag, groups.size())),
+                        model_);
   }
   return groups.back();
 }
@@ -80,7 +92,9 @@ std::optional<Request> SlotWorkload::take_repeated_request(const std::string& ha
 void SlotWorkload::finish_attempt(const std::string& hash_tag, Request request, Outcome outcome) {
   KeyGroup& group = *request.group;
   Operation& operation = request.get_operation();
-  if (outcome == Outcome::kUnknown && !request.token.empty() && !request.is_repeated) {
+  // A repetition would lack the watch.
+  if (outcome == Outcome::kUnknown && !request.token.empty() && !request.is_repeated &&
+      request.watched_count == 0) {
     request.is_repeated = true;
     ++repeated_count_;
   }

@@ -1,5 +1,6 @@
-// Checks that concurrent requests for several keys of a slot are linearizable together, and that
-// each gets a reply. It performs no I/O, so the simulator and tests/tools/slot_checker both use it.
+// Checks that concurrent requests for several keys are linearizable together, which is strict
+// serializability, and that each gets a reply. It performs no I/O, so the simulator and
+// tests/tools/slot_checker both use it.
 #pragma once
 
 #include <functional>
@@ -11,8 +12,8 @@ namespace keelkv::slot_check {
 
 // A set of keys that clients use for a short time, so that the search for an order stays small.
 struct KeyGroup {
-  KeyGroup(std::uint64_t seed, std::string key_prefix, SequentialModel& model)
-      : generator(seed, std::move(key_prefix), model, history.deadlines) {}
+  KeyGroup(std::uint64_t seed, std::vector<std::string> key_names, SequentialModel& model)
+      : generator(seed, std::move(key_names), model, history.deadlines) {}
 
   // Returns whether the clients will turn to another group after a few more replies.
   bool is_nearly_complete() const;
@@ -50,6 +51,9 @@ class SlotWorkload {
 
   // Without this call, a request that is refused memory or log space is a violation.
   void allow_refused_reservations() { allows_refused_reservations_ = true; }
+  // Gives each key one of `hash_tags`, which include their braces. A client's own tag then only
+  // names the groups that it shares with others.
+  void spread_keys(std::vector<std::string> hash_tags) { spread_tags_ = std::move(hash_tags); }
   // From now on, the clients only read each key that they have used, until is_audit_complete().
   void start_audit();
   bool is_audit_complete() const { return is_auditing_ && repeated_count_ == 0; }
@@ -75,10 +79,13 @@ class SlotWorkload {
     std::deque<Request> repeated_requests;
   };
 
+  std::vector<std::string> draw_key_names(const std::string& prefix);
+
   std::mt19937_64 random_;
   const std::function<UnixMilliseconds()> read_time_;
   SequentialModel model_;
   std::map<std::string, SlotState> slots_by_tag_;
+  std::vector<std::string> spread_tags_;
   std::uint64_t sequence_ = 0;
   // This counts the repeated requests that are queued or in flight.
   std::size_t repeated_count_ = 0;

@@ -1,5 +1,6 @@
-// Measures the floor of a durable write's latency: one round trip through the delay relay, with one
-// synchronous 4 KiB overwrite of a pre-zeroed file at the far end. Prints JSON.
+// Measures the floor of a durable write's latency: one round trip, with one synchronous 4 KiB
+// overwrite of a pre-zeroed file at the far end. Prints JSON. With --relay, one process is both
+// ends. On separate machines, one process has --listen and the other --server.
 #include <fcntl.h>
 
 #include <CLI/CLI.hpp>
@@ -39,13 +40,13 @@ class BlockWriter {
 };
 
 // Answers the frames of one channel, each after a write, until the channel closes.
-void serve_writes(const std::string& path, std::promise<io::Endpoint>& endpoint) {
+void serve_writes(const std::string& path, const io::Endpoint& listen_endpoint,
+                  std::promise<io::Endpoint>& bound_endpoint) {
   BlockWriter writer(path);
   io::EventLoop loop;
-  const auto listener =
-      io::PeerListener::open(loop, {.cluster = "floor", .node = "far", .site = "b"},
-                             {"127.0.0.1", 0})
-          .value();
+  const auto listener = io::PeerListener::open(
+                            loop, {.cluster = "floor", .node = "far", .site = "b"}, listen_endpoint)
+                            .value();
   std::unique_ptr<io::PeerChannel> channel;
   const auto answer_frame = [&](std::string_view frame) {
     writer.write_block();
@@ -55,18 +56,19 @@ void serve_writes(const std::string& path, std::promise<io::Endpoint>& endpoint)
     channel = std::move(accepted);
     channel->set_callbacks({answer_frame, [&loop](const Error&) { loop.stop(); }});
   });
-  endpoint.set_value(listener->get_endpoint());
+  bound_endpoint.set_value(listener->get_endpoint());
   loop.run();
 }
 
-Histogram measure_round_trips(const io::Endpoint& relay, const io::Endpoint& server,
+Histogram measure_round_trips(const std::optional<io::Endpoint>& relay, const io::Endpoint& server,
                               Duration duration) {
   io::BlockingPeerChannel channel({.cluster = "floor", .node = "near", .site = "a", .relay = relay},
                                   {.node = "far", .site = "b", .endpoint = server}, kServiceName,
                                   10s);
-  const auto measure_round_trip = [&channel] {
+  const auto measure_round_trip = [&] {
     const MonotonicTime start_time = MonotonicClock::now();
-    KEELKV_CHECK(channel.send_frame("write") && channel.receive_frame(), "the relay failed");
+    KEELKV_CHECK(channel.send_frame("write") && channel.receive_frame(),
+                 "the connection to {} failed", io::format_endpoint(server));
     return MonotonicClock::now() - start_time;
   };
   // The first round trip includes the handshake.
@@ -76,26 +78,43 @@ Histogram measure_round_trips(const io::Endpoint& relay, const io::Endpoint& ser
   return latency;
 }
 
+void print_latency(const Histogram& latency) {
+  fmt::print("{{\"p50_ms\": {}, \"p99_ms\": {}}}\n",
+             to_milliseconds(Duration(latency.get_quantile(0.5))),
+             to_milliseconds(Duration(latency.get_quantile(0.99))));
+}
+
 }  // namespace
 }  // namespace keelkv
 
 int main(int argument_count, char** arguments) {
   using namespace keelkv;
   std::string relay_address;
+  std::string listen_address;
+  std::string server_address;
   std::string path;
   int seconds = 5;
   CLI::App application("Measure one round trip between sites plus one durable write");
-  application.add_option("--relay", relay_address, "HOST:PORT of `keelkv relay`")->required();
-  application.add_option("--file", path, "Scratch file to create on the log's disk")->required();
+  CLI::Option* file_option =
+      application.add_option("--file", path, "Scratch file to create on the log's disk");
+  CLI::App& modes = *application.add_option_group("Mode")->require_option(1);
+  modes.add_option("--relay", relay_address, "HOST:PORT of `keelkv relay`")->needs(file_option);
+  modes.add_option("--listen", listen_address, "HOST:PORT on which to serve one measurement")
+      ->needs(file_option);
+  modes.add_option("--server", server_address, "HOST:PORT of a process with --listen");
   application.add_option("--seconds", seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
 
+  const std::chrono::seconds duration(seconds);
   std::promise<io::Endpoint> endpoint;
-  const std::jthread server([&] { serve_writes(path, endpoint); });
-  const Histogram latency =
-      measure_round_trips(io::parse_endpoint(relay_address).value(), endpoint.get_future().get(),
-                          std::chrono::seconds(seconds));
-  fmt::print("{{\"p50_ms\": {}, \"p99_ms\": {}}}\n",
-             to_milliseconds(Duration(latency.get_quantile(0.5))),
-             to_milliseconds(Duration(latency.get_quantile(0.99))));
+  if (!listen_address.empty()) {
+    serve_writes(path, io::parse_endpoint(listen_address).value(), endpoint);
+  } else if (!server_address.empty()) {
+    print_latency(
+        measure_round_trips(std::nullopt, io::parse_endpoint(server_address).value(), duration));
+  } else {
+    const std::jthread server([&] { serve_writes(path, {"127.0.0.1", 0}, endpoint); });
+    print_latency(measure_round_trips(io::parse_endpoint(relay_address).value(),
+                                      endpoint.get_future().get(), duration));
+  }
 }

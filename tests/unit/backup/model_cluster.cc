@@ -2,6 +2,8 @@
 
 #include "shard/record_type.h"
 #include "shard/snapshot_format.h"
+#include "store/effect_applier.h"
+#include "store/snapshot/slot_exporter.h"
 #include "store/snapshot/snapshot_writer.h"
 
 namespace keelkv::backup {
@@ -100,6 +102,19 @@ UnixMilliseconds ModelCluster::draw_timestamp_error() {
   return random_.draw_chance(50) ? kHourMs : -kHourMs;
 }
 
+UnixMilliseconds ModelCluster::get_clock_error(ShardId id) {
+  if (max_clock_error_ms_ == 0) return 0;
+  if (!clock_errors_ms_.contains(id))
+    clock_errors_ms_[id] = random_.draw_integer(-max_clock_error_ms_, max_clock_error_ms_);
+  return clock_errors_ms_[id];
+}
+
+ShardId ModelCluster::find_owner(Slot slot) const {
+  return std::ranges::find_if(
+             shards_, [slot](const auto& shard) { return shard.second.ownership.is_owned(slot); })
+      ->first;
+}
+
 void ModelCluster::create_log(ShardId id) {
   logs_[id].members.fill(
       log::LogExtent{.shard = id, .is_voting = true, .reports_late_entries = true});
@@ -144,9 +159,16 @@ void ModelCluster::run_transaction(ShardId id, UnixMilliseconds timestamp_error_
   // A restore compares only the digests of digest records.
   const std::string prefix(effects.empty() || !has_digest_prefixes_ ? 0 : shard::kDigestPrefixBytes,
                            static_cast<char>(shard::RecordType::kDigestPrefix));
-  append_record(id, prefix + effects, timestamp_error_ms);
+  append_record(id, prefix + effects, timestamp_error_ms + get_clock_error(id));
   shard.database.mark_committed(lsn);
   shard.ownership.commit(lsn);
+}
+
+void ModelCluster::write_record(
+    Slot slot, const std::function<void(store::Transaction&, shard::Cause)>& write) {
+  const ShardId id = find_owner(slot);
+  run_transaction(id, draw_timestamp_error(),
+                  [&](store::Transaction& transaction, Lsn lsn) { write(transaction, {id, lsn}); });
 }
 
 void ModelCluster::write_key() {
@@ -154,19 +176,17 @@ void ModelCluster::write_key() {
   const KeyVersion version{
       now_, random_.draw_chance(85) ? std::optional(std::to_string(now_)) : std::nullopt};
   item.second.push_back(version);
-  const auto owner = std::ranges::find_if(shards_, [&](const auto& shard) {
-    return shard.second.ownership.is_owned(get_key_slot(item.first));
-  });
+  const ShardId owner = find_owner(get_key_slot(item.first));
   // An error of a few seconds lies within an object's window. Only the next entry reveals it.
   const bool is_slightly_ahead = has_wrong_timestamps_ && random_.draw_chance(10);
-  run_transaction(owner->first,
+  run_transaction(owner,
                   is_slightly_ahead ? random_.draw_integer(1000, 20'000) : draw_timestamp_error(),
                   [&](store::Transaction& transaction, Lsn) {
                     store::Key key = transaction.open(item.first);
                     if (version.value) return transaction.set_string(key, *version.value);
                     transaction.delete_key(key);
                   });
-  if (is_slightly_ahead) append_record(owner->first, "", 0);
+  if (is_slightly_ahead) append_record(owner, "", 0);
 }
 
 void ModelCluster::replicate_logs() {
@@ -182,6 +202,7 @@ void ModelCluster::replicate_logs() {
 
 void ModelCluster::write_snapshot(ShardId id, Log& log) {
   log.snapshot_index = {{log.entries.size(), 1, now_ + draw_timestamp_error()}};
+  log.snapshot_index.description.timestamp += get_clock_error(id);
   log.snapshot_sections.clear();
   if (id == kSystemShardId) {
     log.snapshot_sections = {control::encode_map_record(map_.list_records())};
@@ -232,12 +253,14 @@ void ModelCluster::move_slots() {
   const auto first_slot = static_cast<Slot>(random_.draw_index(kSlotCount / 2));
   const SlotSet slots =
       make_slot_set({{first_slot, static_cast<Slot>(first_slot + kSlotCount / 2)}});
-  transfer_slots(source, target, slots & shards_.at(source).ownership.get_served_slots());
+  transfer_slots(source, target,
+                 slots & ~locked_slots_ & shards_.at(source).ownership.get_served_slots());
 }
 
 void ModelCluster::remove_shard() {
   if (shards_.size() == 1) return;
   const ShardId id = shards_.rbegin()->first;
+  if ((shards_.at(id).ownership.get_served_slots() & locked_slots_).any()) return;
   transfer_slots(id, shards_.begin()->first, SlotSet(shards_.at(id).ownership.get_served_slots()));
   shards_.erase(id);
   change_map({control::EraseShard{id}});
@@ -246,12 +269,13 @@ void ModelCluster::remove_shard() {
 // The two shards' clocks differ slightly, so some times show the slots with two owners or none.
 void ModelCluster::transfer_slots(ShardId source, ShardId target, const SlotSet& slots) {
   if (source == target || slots.none()) return;
-  const UnixMilliseconds source_error_ms = random_.draw_integer(-kMaxMoveSkewMs, kMaxMoveSkewMs);
-  const UnixMilliseconds target_error_ms = random_.draw_integer(-kMaxMoveSkewMs, kMaxMoveSkewMs);
+  const UnixMilliseconds skew_ms = max_clock_error_ms_ == 0 ? kMaxMoveSkewMs : 0;
+  const UnixMilliseconds source_error_ms = random_.draw_integer(-skew_ms, skew_ms);
+  const UnixMilliseconds target_error_ms = random_.draw_integer(-skew_ms, skew_ms);
   const std::vector<SlotRange> ranges = make_slot_ranges(slots);
   shard::SlotOwnership& source_ownership = shards_.at(source).ownership;
   shard::SlotOwnership& target_ownership = shards_.at(target).ownership;
-  now_ += kMaxMoveSkewMs;
+  now_ += skew_ms;
   move_times_.push_back(now_ + (source_error_ms + target_error_ms) / 2);
 
   shard::SlotState state = source_ownership.get_state();
@@ -260,12 +284,12 @@ void ModelCluster::transfer_slots(ShardId source, ShardId target, const SlotSet&
     source_ownership.write(transaction, state, lsn);
   });
   run_transaction(target, target_error_ms, [&](store::Transaction& transaction, Lsn lsn) {
-    for (const auto& [name, versions] : history_) {
-      const std::optional<std::string>& value = versions.back().value;
-      if (!slots[get_key_slot(name)] || !value) continue;
-      store::Key key = transaction.open(name);
-      transaction.set_string(key, *value);
-    }
+    store::SlotExporter exporter(shards_.at(source).database, slots);
+    while (!exporter.is_scan_complete()) exporter.run_step();
+    for (std::string chunk; !(chunk = exporter.take_chunk()).empty();)
+      store::EffectApplier(transaction).import_effects(chunk).value();
+    if (max_clock_error_ms_ != 0)
+      shard::record_cause(transaction, {source, logs_.at(source).entries.size()});
     target_ownership.write(
         transaction,
         {.owned_slots = make_slot_ranges(target_ownership.get_served_slots() | slots),
@@ -278,7 +302,7 @@ void ModelCluster::transfer_slots(ShardId source, ShardId target, const SlotSet&
     for (const SlotRange range : ranges) transaction.delete_slots(range);
     source_ownership.write(transaction, state, lsn);
   });
-  now_ += kMaxMoveSkewMs;
+  now_ += skew_ms;
 }
 
 void ModelCluster::set_wrong_clock(std::size_t clock_index, UnixMilliseconds offset_ms) {

@@ -10,6 +10,7 @@
 #include "backup/log_extents.h"
 #include "control/cluster_map.h"
 #include "log/node/trim_holds.h"
+#include "shard/causes.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
 
@@ -59,6 +60,14 @@ class ModelCluster final : public LogNodes {
   // Later records then have no digest prefix, like those below cluster version 3.
   void omit_digest_prefixes() { has_digest_prefixes_ = false; }
   bool has_digest_prefixes() const { return has_digest_prefixes_; }
+  // From now on, each shard's clock has a constant error, and slot moves have causes.
+  void enable_transactions(UnixMilliseconds max_clock_error_ms) {
+    max_clock_error_ms_ = max_clock_error_ms;
+  }
+  // These slots do not move.
+  void set_locked_slots(const SlotSet& slots) { locked_slots_ = slots; }
+  // `write` runs on the owner of `slot`, and gets the position of its record.
+  void write_record(Slot slot, const std::function<void(store::Transaction&, shard::Cause)>& write);
   void write_key();
   void replicate_logs();
   // Also trims every log, and deletes those of removed shards, as far as the holds allow.
@@ -102,6 +111,8 @@ class ModelCluster final : public LogNodes {
 
   MonotonicTime get_elapsed_time() const { return MonotonicTime(1ms * now_); }
   UnixMilliseconds draw_timestamp_error();
+  UnixMilliseconds get_clock_error(ShardId id);
+  ShardId find_owner(Slot slot) const;
   void create_log(ShardId id);
   control::ShardRecord create_shard(const std::vector<SlotRange>& slots);
   void append_record(ShardId id, std::string_view record, UnixMilliseconds timestamp_error_ms);
@@ -117,6 +128,9 @@ class ModelCluster final : public LogNodes {
   bool has_digest_prefixes_ = true;
   UnixMilliseconds now_ = 1'800'000'000'000;
   std::array<UnixMilliseconds, kNodeCount + 1> clock_offsets_{};
+  UnixMilliseconds max_clock_error_ms_ = 0;
+  std::map<ShardId, UnixMilliseconds> clock_errors_ms_;
+  SlotSet locked_slots_;
   std::size_t stopped_node_ = kNodeCount;
   bool is_reachable_ = true;
   std::array<log::TrimHolds, kNodeCount> holds_;

@@ -38,7 +38,7 @@ TEST_F(SlotCheckTest, RejectsAHistoryThatIsValidForEachKeyAlone) {
   EXPECT_FALSE(is_linearizable());
   read.may_be_stale = true;
   EXPECT_TRUE(is_linearizable());
-  read.predecessor_index = 2;
+  read.predecessor_indexes = {2};
   EXPECT_FALSE(is_linearizable());
 }
 
@@ -58,7 +58,7 @@ TEST_F(SlotCheckTest, DeadlinePassesOnceAndOnTime) {
   add_operation(3, 4, "PEXPIREAT key 100", 1);
   const auto accepts_read = [&](int start_ms, int end_ms, int reply) {
     const std::size_t last_index = history_.operations.size() - 1;
-    add_operation(start_ms, end_ms, "EXISTS key", reply).predecessor_index = last_index;
+    add_operation(start_ms, end_ms, "EXISTS key", reply).predecessor_indexes = {last_index};
     const bool is_accepted = is_linearizable();
     if (!is_accepted) history_.operations.pop_back();
     return is_accepted;
@@ -89,6 +89,102 @@ TEST_F(SlotCheckTest, WriteOfAnotherKeyDoesNotShowThatADeadlineHasPassed) {
   add_operation(110, 120, "SADD other a", 1);
   EXPECT_TRUE(is_linearizable());
 }
+
+// --- Transactions across slots ---
+
+struct Transaction {
+  int start_ms = 0;
+  int end_ms = 0;
+  std::string commands;  // They are separated by semicolons.
+  std::vector<int> replies = {};
+  Outcome outcome = Outcome::kAnswered;
+  std::set<std::size_t> predecessor_indexes = {};
+};
+
+// The history is valid if its last transaction has `valid_replies` instead of its own.
+struct Anomaly {
+  std::string name;
+  std::vector<Transaction> transactions;
+  std::vector<int> valid_replies;
+
+  friend std::ostream& operator<<(std::ostream& stream, const Anomaly& anomaly) {
+    return stream << anomaly.name;
+  }
+};
+
+const Anomaly kAnomalies[] = {
+    {"WriteCycle",
+     {{1, 4, "RPUSH a x;RPUSH b x", {1, 1}},
+      {2, 3, "RPUSH a y;RPUSH b y", {2, 2}},
+      {5, 6, "LPOS a x;LPOS b x", {0, 1}}},
+     {0, 0}},
+    {"AbortedRead",
+     {{1, 2, "INCR a;INCR b", {}, Outcome::kRefused}, {3, 4, "EXISTS a b", {2}}},
+     {0}},
+    {"IntermediateRead", {{1, 4, "INCR a;DEL a;INCR b", {1, 1, 1}}, {2, 3, "EXISTS a", {1}}}, {0}},
+    {"CircularInformationFlow",
+     {{1, 4, "INCR a;EXISTS b", {1, 1}}, {2, 3, "INCR b;EXISTS a", {1, 1}}},
+     {1, 0}},
+    {"LostUpdate", {{1, 4, "INCR a;INCR b", {1, 1}}, {2, 3, "INCR a", {1}}}, {2}},
+    {"FracturedRead", {{1, 4, "INCR a;INCR b", {1, 1}}, {2, 3, "EXISTS a b", {1}}}, {2}},
+    {"ReadSkew",
+     {{2, 3, "INCR a", {1}}, {4, 5, "INCR b", {1}}, {1, 6, "EXISTS a;EXISTS b", {0, 1}}},
+     {1, 0}},
+    {"WriteSkew", {{1, 4, "EXISTS a;INCR b", {0, 1}}, {2, 3, "EXISTS b;INCR a", {0, 1}}}, {1, 1}},
+    {"LongFork",
+     {{1, 8, "INCR a", {1}},
+      {2, 7, "INCR b", {1}},
+      {3, 6, "EXISTS a;EXISTS b", {1, 0}},
+      {4, 5, "EXISTS a;EXISTS b", {0, 1}}},
+     {1, 1}},
+    {"StaleRead", {{1, 2, "INCR a;INCR b", {1, 1}}, {3, 4, "EXISTS b", {0}}}, {1}},
+    {"TimestampInversion",
+     {{1, 6, "INCR a;INCR b", {1, 1}}, {2, 3, "EXISTS a", {1}}, {4, 5, "EXISTS b", {0}}},
+     {1}},
+    {"HalfOfAnUncertainWrite",
+     {{1, 2, "INCR a;INCR b", {}, Outcome::kUnknown}, {3, 4, "EXISTS a b", {1}}},
+     {2}},
+    {"DoubleApplication",
+     {{1, 2, "INCR a;INCR b", {}, Outcome::kUnknown}, {3, 4, "INCR a;INCR b", {3, 3}}},
+     {2, 2}},
+    {"OvertakenPipeline",
+     {{1, 3, "INCR a;INCR b", {1, 1}}, {2, 4, "EXISTS b", {0}, Outcome::kAnswered, {0}}},
+     {1}},
+};
+
+class AnomalyTest : public SlotCheckTest, public testing::WithParamInterface<Anomaly> {
+ protected:
+  static std::vector<resp::Reply> make_replies(const std::vector<int>& integers) {
+    std::vector<resp::Reply> replies;
+    replies.reserve(integers.size());
+    for (const int integer : integers)
+      replies.push_back({.type = resp::ReplyType::kInteger, .integer = integer});
+    return replies;
+  }
+
+  void add_transaction(const Transaction& transaction) {
+    Operation& operation =
+        add_operation(transaction.start_ms, transaction.end_ms, "", std::nullopt);
+    operation.commands.clear();
+    for (const absl::string_view command : absl::StrSplit(transaction.commands, ';'))
+      operation.commands.push_back(absl::StrSplit(command, ' '));
+    operation.is_write = std::ranges::any_of(
+        operation.commands, [](const Command& command) { return command.front() != "EXISTS"; });
+    operation.replies = make_replies(transaction.replies);
+    operation.outcome = transaction.outcome;
+    operation.predecessor_indexes = transaction.predecessor_indexes;
+  }
+};
+
+TEST_P(AnomalyTest, IsRejected) {
+  for (const Transaction& transaction : GetParam().transactions) add_transaction(transaction);
+  EXPECT_FALSE(is_linearizable());
+  history_.operations.back().replies = make_replies(GetParam().valid_replies);
+  EXPECT_TRUE(is_linearizable());
+}
+
+INSTANTIATE_TEST_SUITE_P(AcrossSlots, AnomalyTest, testing::ValuesIn(kAnomalies),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace keelkv::slot_check

@@ -38,6 +38,33 @@ TEST(EventLoop, MayBeDestroyedByItsThreadBeforeStopReturns) {
   }
 }
 
+TEST_F(EventLoopTest, BatchHookWaitsForItsIntervalOnlyWhileTheLoopIsBusy) {
+  int batch_count = 0;
+  int busy_iteration_count = 0;
+  BatchHook batch(*loop_, 1h, [&] { ++batch_count; });
+  IterationHook work(*loop_, [&] {
+    batch.schedule();
+    if (++busy_iteration_count < 100) work.schedule_next_iteration();
+  });
+  batch.schedule();
+  ASSERT_TRUE(run_until([&] { return batch_count == 1; }));
+  work.schedule();
+  ASSERT_TRUE(run_until([&] { return busy_iteration_count == 100; }));
+  EXPECT_EQ(batch_count, 1);
+  EXPECT_TRUE(run_until([&] { return batch_count == 2; }));
+}
+
+TEST_F(EventLoopTest, BatchHookRunsOnALoopThatIsNeverIdle) {
+  int batch_count = 0;
+  BatchHook batch(*loop_, 1ms, [&] { ++batch_count; });
+  IterationHook work(*loop_, [&] {
+    batch.schedule();
+    work.schedule_next_iteration();
+  });
+  work.schedule();
+  EXPECT_TRUE(run_until([&] { return batch_count == 3; }));
+}
+
 TEST_F(EventLoopTest, RunsAHookOncePerIteration) {
   int run_count = 0;
   IterationHook hook(*loop_, [&] {

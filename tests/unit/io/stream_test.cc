@@ -54,7 +54,7 @@ TEST_F(StreamTest, PresentsUnconsumedInputAgain) {
 // 400 sends take longer than the limit of one iteration on any machine.
 TEST(SendLimitTest, WorkerLoopRunsTasksBetweenManySends) {
   constexpr std::size_t kStreamCount = 400;
-  EventLoop loop({.should_poll_urgent_streams = true});
+  EventLoop loop({.should_limit_sending = true});
   std::vector<LineReceiver> senders(kStreamCount);
   std::vector<FileDescriptor> peers;
   for (LineReceiver& sender : senders) {

@@ -64,6 +64,15 @@ TEST_F(WitnessTest, RestartKeepsEverythingAndRebootWhatWasWritten) {
   EXPECT_FALSE(store_->find_record(kShardId)->members.at(0).observation);
 }
 
+TEST_F(WitnessTest, RecordHasHighestSyncMarkOfAllShardsForItsIncarnation) {
+  store_commit({1, 10});
+  store_->store_record(
+      {.shard_id = kShardId + 1, .members = {{"log-a1", {1, 50, 4}}, {"log-b1", {1, 90, 5}}}});
+  store_->store_record({.shard_id = kShardId + 2, .members = {{"log-a1", {6, 70, 7}}}});
+  restart_process();
+  EXPECT_EQ(store_->find_record(kShardId)->members.at(0).sync_mark.synced_sequence, 50);
+}
+
 TEST_F(WitnessTest, TornWriteLeavesOldOrNewRecord) {
   bool has_failed = true;
   for (std::uint64_t operation_count = 0; has_failed; ++operation_count) {

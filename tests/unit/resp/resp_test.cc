@@ -105,6 +105,18 @@ TEST(RequestParser, ParsesAMillionArgumentsThatArriveOneAtATime) {
   EXPECT_EQ(words.size(), kArgumentCount);
 }
 
+TEST(RequestParser, DefersALargeRequestThatArrivesWhole) {
+  const std::string small_request = "*1\r\n$4\r\nPING\r\n";
+  const std::string large_request = "*2\r\n$4\r\nECHO\r\n$20\r\n01234567890123456789\r\n";
+  RequestParser parser({.max_split_bytes = small_request.size()});
+  std::vector<std::string_view> words;
+  EXPECT_EQ(parser.parse(small_request + large_request, words).status, ParseStatus::kComplete);
+  words.clear();
+  EXPECT_EQ(parser.parse(large_request + small_request, words).status, ParseStatus::kIncomplete);
+  EXPECT_EQ(parser.get_deferred_bytes(), large_request.size());
+  EXPECT_TRUE(words.empty());
+}
+
 std::string write_every_type(Protocol protocol) {
   std::string output;
   ReplyWriter writer(output, protocol);

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "commands/script_engine.h"
+#include "server/forwarding/logged_reply.h"
 #include "server/forwarding/untyped_reply.h"
 #include "support/scripted_port.h"
 
@@ -71,6 +73,26 @@ TEST_P(ClientConnectionTest, ScriptsOwnErrorStopsNoMessage) {
               ElementsAre("MOVED", "CLUSTERDOWN", "READONLY", "OOM", "UNCERTAIN"));
 }
 
+TEST_P(ClientConnectionTest, ScriptsOwnErrorUndoesNoWrite) {
+  execute_pipeline({{"EVAL", "redis.call('INCR', 'k') error({err = ARGV[1]})", "1", "k",
+                     std::string(commands::kNonLocalKeyError)}});
+  EXPECT_THAT(execute_pipeline({{"INCR", "k"}}), ElementsAre("2"));
+}
+
+TEST_P(ClientConnectionTest, OnlyARefusedScriptLeavesTheTokenOfItsBlockUnused) {
+  const auto is_duplicate = [this](const std::string& token, const Command& command) {
+    return execute_pipeline({{"MULTI"}, {"IDEMPOTENT", token}, command, {"EXEC"}})
+        .back()
+        .contains("DUPLICATE");
+  };
+  const Command own_error{"EVAL", "return redis.error_reply('NOSCRIPT own error')", "1", "k"};
+  for (const bool is_resend : {false, true}) {
+    EXPECT_EQ(is_duplicate("{k}own", own_error), is_resend);
+    EXPECT_FALSE(is_duplicate("{k}script", {"EVALSHA", std::string(40, '0'), "1", "k"}));
+    EXPECT_FALSE(is_duplicate("{k}function", {"FCALL", "missing", "1", "k"}));
+  }
+}
+
 TEST_P(ClientConnectionTest, RefusedWriteStopsOnlyTheMessagesOfItsPipeline) {
   node_.port.data_bytes = static_cast<std::int64_t>(node_.port.settings.max_memory_bytes);
   for (const Command& write :
@@ -116,6 +138,76 @@ TEST_P(ClientConnectionTest, BlockedPopTakesNothingAfterTheEndOfItsInput) {
   other.append_input("RPUSH k a\r\nLLEN k\r\n");
   run_until_idle();
   EXPECT_THAT(replies, ElementsAre("1", "1"));
+}
+
+TEST(LoggedReply, ScriptsOwnErrorStopsNoMessage) {
+  ScriptedPort primary;
+  ScriptedLink primary_end(
+      [&](Link& link, StreamNumber number, ShardId, const StreamRequest& request) {
+        return primary.port.get_primary_streams().accept_stream(link, number, request);
+      });
+  ScriptedLink gateway_end;
+  ScriptedPort replica;
+  replica.copy.session->depose();
+  replica.copy.session->announce_leader("primary");
+  replica.link_to_primary = &gateway_end;
+  std::vector<std::string> replies;
+  TestConnection client(replica.port, 1, [&](const resp::Reply& reply) {
+    replies.push_back(reply.is_error() ? reply.text : resp::format_reply(reply));
+  });
+  client.get_connection().use_gateway();
+  const auto run_round_trips = [&](bool loses_replies) {
+    for (int round = 0; round < 4; ++round) {
+      replica.run_until_idle();
+      ASSERT_TRUE(primary_end.handle_frame(gateway_end.take_frame()));
+      primary.run_worker();
+      if (const auto records = primary.copy.session->commit(); !records.empty())
+        replica.copy.session->deliver(records, /*is_own=*/false);
+      primary.run_worker();
+      const std::string frame = primary_end.take_frame();
+      ASSERT_TRUE(loses_replies || gateway_end.handle_frame(frame));
+    }
+  };
+  run_round_trips(/*loses_replies=*/false);
+
+  // The second run of the script has no record, so the receipt of the third carries its reply.
+  const std::string script =
+      "if ARGV[1] == 'write' then redis.call('INCR', 'k') end return redis.error_reply('OOM own "
+      "error')";
+  for (const char* action : {"write", "read", "write"})
+    client.send_command({"EVAL", script, "1", "k", action});
+  run_round_trips(/*loses_replies=*/true);
+  client.send_command({"PUBLISH", "channel", "message"});
+  client.send_command({"INCR", "k"});
+  replica.run_until_idle();
+  for (ScriptedLink* end : {&primary_end, &gateway_end}) {
+    end->close_streams();
+    end->take_frame();
+  }
+  run_round_trips(/*loses_replies=*/false);
+
+  EXPECT_THAT(replies, ElementsAre("OOM own error", "OOM own error", "OOM own error", "0", "3"));
+  EXPECT_EQ(replica.port.get_gateway().get_statistics().recovered_reply_count, 3);
+  EXPECT_THAT(replica.published_payloads, ElementsAre("message"));
+}
+
+TEST(LoggedReply, HasItsOutcomeWhateverItsText) {
+  const std::string_view own_error = "-OOM own error\r\n";
+  const std::string logged_own_error = encode_logged_error(own_error, nullptr);
+  EXPECT_EQ(decode_logged_reply(logged_own_error).bytes, own_error);
+  EXPECT_FALSE(decode_logged_reply(logged_own_error).failure);
+
+  const Failure failure{
+      .outcome = Outcome::kOutOfSpace, .error = "ERR any", .discards_block = true};
+  const std::string logged_failure = encode_logged_error(failure.encode_reply(), &failure);
+  const LoggedReply reply = decode_logged_reply(logged_failure);
+  EXPECT_EQ(reply.bytes, failure.encode_reply());
+  EXPECT_EQ(reply.failure->outcome, failure.outcome);
+  EXPECT_EQ(reply.failure->encode_reply(), failure.encode_reply());
+
+  // Release 0.4 logs plain replies.
+  EXPECT_EQ(decode_logged_reply(own_error).failure->outcome, Outcome::kOutOfSpace);
+  EXPECT_EQ(decode_logged_reply("+OK\r\n").bytes, "+OK\r\n");
 }
 
 TEST(UntypedReply, HasTheOutcomeOfItsErrorCode) {

@@ -23,7 +23,7 @@ class ConnectionTest : public testing::Test, public io::StreamHandler {
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
     client_ = io::FileDescriptor(sockets[0]);
     connection_.emplace(*exchanges_[0], 1, io::FileDescriptor(sockets[1]), *this,
-                        io::StreamOptions());
+                        io::StreamOptions(), /*may_lend=*/true);
   }
 
   void run_iteration(std::size_t loop_index) {
@@ -123,6 +123,18 @@ TEST_F(ConnectionTest, EndOfInputOnLentSocketReachesTheHandler) {
   EXPECT_EQ(received_, sent_);
 }
 
+TEST_F(ConnectionTest, SocketContinuesAfterADeclinedOffer) {
+  bool was_offered = false;
+  send_request("before");
+  run_iteration(0);
+  ASSERT_TRUE(connection_->try_offer_stream([&was_offered](io::ReleasedStream&) {
+    was_offered = true;
+    return false;
+  }));
+  send_request("during");
+  run_until([&] { return was_offered && received_ == sent_; });
+}
+
 TEST_F(ConnectionTest, DestructionClosesLentSocket) {
   lend_socket();
   connection_.reset();
@@ -155,9 +167,26 @@ TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsDelayIsMuchShorter) {
   EXPECT_GT(plan_step({kSaturated, {5e-4F, 85, false}}, 1000, 0).lend_count, 0);
 }
 
-TEST(BalancingPolicyTest, EndpointLendsAtASmallerDifferenceOfDelays) {
-  const std::vector<LoopLoad> loops{kSaturated, {5e-4F, 85, true}};
-  EXPECT_GT(plan_balancing_step({0, loops, 1000, 0, /*has_endpoint_clients=*/true}).lend_count, 0);
+TEST(BalancingPolicyTest, SlowWorkerMovesConnectionsToTheFastest) {
+  const std::array delays_seconds{1e-3, 5e-4, 2e-4, 3e-4};
+  const MoveStep step = plan_move_step(0, delays_seconds, 1000);
+  EXPECT_EQ(step.target_index, 2);
+  EXPECT_GT(step.count, 1);
+  EXPECT_LT(step.count, 100);
+  EXPECT_EQ(plan_move_step(0, delays_seconds, 2).count, 1);
+  EXPECT_EQ(plan_move_step(3, delays_seconds, 1000).count, 0);
+}
+
+TEST(BalancingPolicyTest, OnlyAWorkerThatFallsBehindAloneDrainsConnections) {
+  EXPECT_TRUE(plan_move_step(0, std::array{5e-3, 3e-4}, 40).may_drain);
+  EXPECT_FALSE(plan_move_step(0, std::array{5e-3, 3e-3}, 40).may_drain);
+  EXPECT_FALSE(plan_move_step(0, std::array{5e-4, 1e-4}, 40).may_drain);
+}
+
+TEST(BalancingPolicyTest, NoConnectionMovesAtSimilarOrShortDelays) {
+  EXPECT_EQ(plan_move_step(0, std::array{1e-3, 9e-4}, 1000).count, 0);
+  EXPECT_EQ(plan_move_step(0, std::array{2e-5, 0.0}, 1000).count, 0);
+  EXPECT_EQ(plan_move_step(0, std::array{1e-3}, 1000).count, 0);
 }
 
 TEST(BalancingPolicyTest, DelayDecidesInsteadOfUtilization) {

@@ -243,15 +243,25 @@ TEST_F(EndpointChannelTest, StallOfTheEndpointItselfEndsNoRequest) {
   EXPECT_THAT(client_.take_replies(), ElementsAre("1"));
 }
 
-TEST_F(EndpointChannelTest, RequestThatTwoStoppedNodesHadIsNotResent) {
+TEST_F(EndpointChannelTest, WriteThatTwoStoppedNodesHadOnlySeeksItsReceipt) {
   client_.send_commands({"INCR b"});
   for (const std::string_view node_name : {"b", "", "b"}) get_stream(0).end_stream(node_name);
   EXPECT_THAT(list_requests(0), ElementsAre("INCR b"));
-  const std::uint64_t attempt = get_attempt(0);
+  EXPECT_FALSE(get_last_request(0).has_flag(kOnlySeeksReceipt));
   get_stream(0).end_stream("c");
+  EXPECT_TRUE(get_last_request(0).has_flag(kOnlySeeksReceipt));
+  const std::uint64_t attempt = get_attempt(0);
+  get_stream(0).end_stream("d");
   EXPECT_THAT(client_.take_replies(), ElementsAre("UNCERTAIN"));
   EXPECT_THAT(list_requests(0), IsEmpty());
   EXPECT_EQ(endpoint_.get_streams().get_origin()->acknowledgement.abandoned_attempt, attempt);
+}
+
+TEST_F(EndpointChannelTest, ReadThatTwoStoppedNodesHadIsNotResent) {
+  client_.send_commands({"GET b"});
+  for (const std::string_view node_name : {"b", "c"}) get_stream(0).end_stream(node_name);
+  EXPECT_THAT(client_.take_replies(), ElementsAre("UNAVAILABLE"));
+  EXPECT_THAT(list_requests(0), IsEmpty());
 }
 
 TEST_F(EndpointChannelTest, AcknowledgementPassesABlockedRequest) {

@@ -70,6 +70,7 @@ class TestPath final : private OutcomeRecorder::Owner, private ReplyGate::Owner,
     recorder.keep_reply(request, reply, outcome);
   }
 
+  ReplyStorage reply_storage = ReplyStorage::kWithinSoftLimits;
   bool has_ended = false;
   bool was_woken = false;
   std::vector<std::string> committed_records;
@@ -80,7 +81,7 @@ class TestPath final : private OutcomeRecorder::Owner, private ReplyGate::Owner,
   void handle_gate_wakeup() override { was_woken = true; }
   void write_failed_reply(const FailedReply& /*reply*/, std::string& /*output*/) override {}
   void write_receipt(std::string_view reply, std::string& output) override {
-    recorder.write_receipt(request_, reply, output);
+    recorder.write_receipt(request_, reply, output, reply_storage);
   }
 
   ScriptedCopy& copy_;
@@ -247,7 +248,29 @@ TEST_F(OutcomesTest, KeptRepliesAreBoundedAndOnlyTheirClientWaitsForThem) {
   EXPECT_EQ(path.check(make_request(5000)).verdict, Verdict::kExecute);
 }
 
+TEST_F(OutcomesTest, LargeRepliesOutlastTheTermAndDisplaceNoOrdinaryOne) {
+  TestPath first(copy_, {0, 1});
+  first.write(make_request(1), std::string(2 * kMiB, 'x'));
+  session_.commit();
+  first.write(make_request(2), std::string(2 * kMiB, 'y'));
+  first.write(make_request(3), std::string(2 * kMiB, 'z'));  // The limit for all is 4 MiB.
+  first.write(make_request(4), std::string(kKiB, 'x'));
+  session_.commit();
+  session_.depose();
+  session_.become_leader();
+  TestPath second(copy_, {0, 2});
+  EXPECT_TRUE(second.resend(make_resend(1)) == std::string(2 * kMiB, 'x'));
+  EXPECT_TRUE(second.resend(make_resend(2)) == std::string(2 * kMiB, 'y'));
+  EXPECT_EQ(second.resend(make_resend(3)), kUncertain);
+  EXPECT_EQ(second.resend(make_resend(4)).size(), kKiB);
+  second.recorder.acknowledge({.end_stamp = kFirstStamp + 2});
+  second.write(make_request(5), "small");
+  session_.commit();
+  EXPECT_EQ(get_table().count_large_bytes(), 2 * kMiB);
+}
+
 TEST_F(OutcomesTest, ReplyThatIsTooLargeForItsReceiptLastsOnlyForTheTerm) {
+  copy_.import_headroom_bytes = 4 * kMiB;
   TestPath first(copy_, {0, 1});
   first.write(make_request(1), std::string(2 * kMiB, 'x'));
   session_.status.space_level = SpaceLevel::kLow;
@@ -267,12 +290,61 @@ TEST_F(OutcomesTest, ReplyThatIsTooLargeForItsReceiptLastsOnlyForTheTerm) {
 
 TEST_F(OutcomesTest, OmittedRepliesAreBoundedAndEndWithTheirAcknowledgement) {
   const OutcomeKeeper& keeper = copy_.shard.get_outcomes();
+  copy_.import_headroom_bytes = 0;
   TestPath path(copy_, {0, 1});
   for (Stamp offset = 1; offset <= 5; ++offset)
     path.write(make_request(offset), std::string(3 * kMiB, 'x'));
   EXPECT_EQ(keeper.get_memory_bytes() / kMiB, 6);
   path.recorder.acknowledge({.end_stamp = kFirstStamp + 6, .pending_stamps = {kFirstStamp + 2}});
   EXPECT_EQ(keeper.get_memory_bytes() / kMiB, 3);
+}
+
+TEST_F(OutcomesTest, ReplyThatDoesNotFitIntoItsRecordLastsForTheTerm) {
+  TestPath first(copy_, {0, 1});
+  first.reply_storage = ReplyStorage::kNever;
+  first.write(make_request(1), std::string(2 * kMiB, 'x'));
+  for (const std::string& record : session_.commit()) EXPECT_LT(record.size(), 100);
+  EXPECT_EQ(TestPath(copy_, {0, 2}).resend(make_resend(1)).size(), 2 * kMiB);
+}
+
+TEST_F(OutcomesTest, ClientHasOneRequiredReplyAboveTheSoftLimit) {
+  const std::string reply(600 * kKiB, 'x');
+  TestPath path(copy_, {0, 1});
+  path.reply_storage = ReplyStorage::kAlways;
+  for (Stamp offset = 1; offset <= 5; ++offset) {  // The soft limit of an origin is 2 MiB.
+    ASSERT_EQ(path.check(make_request(offset)).verdict, Verdict::kExecute);
+    ASSERT_TRUE(path.recorder.has_reply_space(make_request(offset), reply.size()));
+    path.write(make_request(offset), reply);
+    session_.commit();
+  }
+  EXPECT_FALSE(path.recorder.has_reply_space(make_request(6), reply.size()));
+  EXPECT_TRUE(path.recorder.has_reply_space(make_request(7, kSlot, /*client_id=*/2), reply.size()));
+  path.recorder.acknowledge({.end_stamp = kFirstStamp + 5});
+  copy_.advance_time(Shard::kTickInterval);
+  session_.commit();
+  EXPECT_TRUE(path.recorder.is_reply_within_soft_limits(reply.size()));
+  session_.depose();
+  session_.become_leader();
+  EXPECT_TRUE(TestPath(copy_, {0, 2}).resend(make_resend(5)) == reply);
+}
+
+TEST_F(OutcomesTest, RequiredRepliesOfACrashedOriginLeaveSpaceForOthers) {
+  const auto fill_table = [&](OriginId origin_id, std::size_t reply_bytes) {
+    TestPath path(copy_, {0, 1}, origin_id);
+    path.reply_storage = ReplyStorage::kAlways;
+    for (Stamp offset = 1;; ++offset) {
+      const RequestIdentity request = make_request(offset, kSlot, /*client_id=*/offset);
+      path.check(request);
+      if (!path.recorder.has_reply_space(request, reply_bytes)) return offset - 1;
+      path.write(request, std::string(reply_bytes, 'x'));
+      session_.commit();
+    }
+  };
+  EXPECT_EQ(fill_table(kOriginId, 7 * kMiB), 1);
+  EXPECT_EQ(fill_table(kOriginId + 1, 2 * kMiB), 2);
+  EXPECT_GT(fill_table(kOriginId + 2, 100 * kKiB), 0);
+  advance_time(copy_, 2s);
+  EXPECT_EQ(get_table().get_origin_count(), 3);
 }
 
 TEST_F(OutcomesTest, AcknowledgementsOfABusyShardNeedNoRecord) {

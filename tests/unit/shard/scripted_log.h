@@ -152,6 +152,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   MonotonicTime now{1h};
   bool is_step_due = false;
   int rollback_count = 0;
+  std::uint64_t import_headroom_bytes = UINT64_MAX;
   std::optional<Lsn> requested_snapshot_lsn;
   std::deque<std::string> sent_messages;
   // If this is set, background tasks are added to it instead of running at once.
@@ -162,6 +163,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
  private:
   MonotonicTime read_monotonic_clock() override { return now; }
   UnixMilliseconds read_wall_clock() override { return now.time_since_epoch() / 1ms; }
+  std::uint64_t get_import_headroom_bytes() const override { return import_headroom_bytes; }
   void handle_state_change() override {}
   void handle_rollback() override { ++rollback_count; }
   void schedule_background_work() override {}
@@ -183,7 +185,6 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
     return opened;
   }
   ReadRound get_read_round() const override { return session->get_read_round(); }
-  bool send_confirmation_requests() override { return false; }
   void set_log_nodes(const std::vector<log::NodeAddress>& /*nodes*/) override {}
   void set_cluster_version(ClusterVersion /*version*/) override {}
   void set_cluster_id(const std::string&) override {}

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -85,6 +86,39 @@ TEST(Heap, DataOutlivesTheThreadThatAllocatedIt) {
     bytes.size() % 2 == 0 ? free_bytes(bytes.data()) : free_bytes(bytes.data(), bytes.size());
   }
 }
+
+#if KEELKV_USE_JEMALLOC
+std::size_t count_resident_bytes(std::uintptr_t address, std::size_t size) {
+  const std::size_t page_bytes = getpagesize();
+  std::vector<unsigned char> residency(size / page_bytes);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  void* const first_page = reinterpret_cast<void*>(address / page_bytes * page_bytes);
+  EXPECT_EQ(mincore(first_page, size, residency.data()), 0);
+  return page_bytes * std::ranges::count_if(residency, [](auto bits) { return (bits & 1) != 0; });
+}
+
+TEST(Heap, OnlyBuffersInTheReservedPagesStayResident) {
+  std::jthread([] {
+    constexpr std::size_t kReservedBytes = 8 * kMiB;
+    constexpr std::size_t kBufferBytes = 256 * kKiB;
+    constexpr std::size_t kBufferCount = 4 * kReservedBytes / kBufferBytes;
+    reserve_huge_buffer_pages(kReservedBytes);
+    // These must leave the reserved pages to the buffers.
+    std::vector<char*> values(kBufferCount);
+    for (char*& value : values) value = allocate_bytes(kBufferBytes);
+    std::vector<std::uintptr_t> addresses;
+    for (const std::string& buffer : std::vector(kBufferCount, std::string(kBufferBytes, 'x')))
+      addresses.push_back(reinterpret_cast<std::uintptr_t>(buffer.data()));
+    release_thread_pages();
+    std::size_t resident_bytes = 0;
+    for (const auto address : addresses)
+      resident_bytes += count_resident_bytes(address, kBufferBytes);
+    EXPECT_GE(resident_bytes, kReservedBytes / 2);
+    EXPECT_LE(resident_bytes, kReservedBytes + kMiB);
+    for (char* value : values) free_bytes(value, kBufferBytes);
+  }).join();
+}
+#endif
 
 }  // namespace
 }  // namespace keelkv::store

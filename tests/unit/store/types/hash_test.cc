@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/bytes.h"
 #include "store/types/layered_hash.h"
 #include "unit/store/types/random_workload.h"
 #include "unit/store/types/sharing_schedule.h"
@@ -130,6 +131,64 @@ TEST(HashTest, GrowingValuesLeaveThePackedForm) {
     EXPECT_EQ(hash.is_packed(), value_bytes == 1);
   }
   EXPECT_EQ(hash.size(), 500U);
+}
+
+// Each record has the size of its name, the name and the value.
+std::string encode_records(const std::vector<std::string>& records) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  writer.write_fixed(static_cast<std::uint16_t>(records.size()));
+  for (const std::string& record : records)
+    writer.write_fixed(static_cast<std::uint16_t>(record.size()));
+  for (const std::string& record : records) writer.write_bytes(record);
+  return bytes;
+}
+
+TEST(PackedFieldsTest, DecodedHashHasTheSameFieldsInTheSameOrder) {
+  const std::vector<std::pair<std::string, std::string>> fields{
+      {"gold", "10"}, {"", "empty name"}, {"empty value", ""}, {std::string(255, 'n'), "x"}};
+  // The short names become shared in one of the rounds.
+  for (int round = 0; round < 20; ++round) {
+    Hash hash;
+    for (const auto& [name, value] : fields) hash.set({name, value});
+    const std::string bytes = hash.encode_packed_fields();
+    Hash decoded = Hash::decode_packed_fields(bytes).value();
+    EXPECT_EQ(read_contents(decoded), read_contents(hash));
+    EXPECT_EQ(decoded.encode_packed_fields(), bytes);
+    for (const auto& [name, value] : fields) EXPECT_FALSE(decoded.set({name, "new"}));
+  }
+}
+
+TEST(PackedFieldsTest, HashThatDoesNotFitIsNotEncoded) {
+  Hash hash;
+  hash.set({"field", "value", /*deadline_ms=*/1});
+  EXPECT_EQ(hash.encode_packed_fields(), "");
+  // It is packed only while its names are shared.
+  for (int round = 0; round < 40; ++round) {
+    hash = {};
+    for (int index = 0; index < 2000; ++index) hash.set({fmt::format("{:031}", index), "1"});
+  }
+  ASSERT_TRUE(hash.is_packed());
+  EXPECT_EQ(hash.encode_packed_fields(), "");
+}
+
+TEST(PackedFieldsTest, ValueThatIsTooLongToPackIsDecoded) {
+  const std::string value(2000, 'v');
+  const Hash hash = Hash::decode_packed_fields(encode_records({"\1x" + value, "\1y2"})).value();
+  EXPECT_EQ(hash.find("x").value().value, value);
+  EXPECT_EQ(hash.size(), 2);
+}
+
+TEST(PackedFieldsTest, MalformedBytesAreRejected) {
+  const std::string bytes = encode_records({"\1x1", "\1y2"});
+  ASSERT_TRUE(Hash::decode_packed_fields(bytes));
+  for (std::size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_FALSE(Hash::decode_packed_fields(bytes.substr(0, size))) << size;
+  EXPECT_FALSE(Hash::decode_packed_fields(bytes + "x"));
+  for (const std::vector<std::string>& records : std::vector<std::vector<std::string>>{
+           {}, {""}, {"\2x"}, {"\1x1", "\1x2"}, {"\1x" + std::string(60'000, 'v')}}) {
+    EXPECT_FALSE(Hash::decode_packed_fields(encode_records(records)));
+  }
 }
 
 }  // namespace

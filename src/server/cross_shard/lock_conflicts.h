@@ -1,0 +1,18 @@
+// Wait-die: a transaction that holds locks waits only for younger ones, so no deadlock can arise.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "commands/command_context.h"
+#include "server/cross_shard/attempt.h"
+
+namespace keelkv::server::cross_shard {
+
+// Call this last in the handler of a request of the transaction with `age`, outside any dry run. If
+// the request would wait for a lock although it must not, this undoes it, ends the wait and returns
+// the locked key; the handler then replies with a refusal. A token's key is its hashed name.
+std::optional<std::string> refuse_if_deadlock_prone(const commands::CommandContext& context,
+                                                    const AttemptId& age, bool holds_no_locks);
+
+}  // namespace keelkv::server::cross_shard
