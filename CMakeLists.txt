@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(keelkv VERSION 0.5.0 LANGUAGES CXX)
+project(keelkv VERSION 0.6.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -30,6 +30,8 @@ endif()
 if(KEELKV_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${KEELKV_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # No sanitizer reports the use of an empty std::optional, or an index within a vector's capacity.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${KEELKV_SANITIZERS})
 else()
   add_link_options(-static-libstdc++ -static-libgcc)

@@ -13,11 +13,12 @@ enum class ClusterVersion : std::uint32_t {
   k2,  // This is the version of release 0.3.
   k3,  // This is the version of release 0.4.
   k4,  // This is the version of release 0.5.
+  k5,  // This is the version of release 0.6.
 };
 
 // This build reads the stored data of every version, but writes and sends nothing below this one.
 inline constexpr ClusterVersion kOldestClusterVersion = ClusterVersion::k3;
-inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k4;
+inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k5;
 
 // Returns the number that operators see.
 constexpr std::uint32_t get_version_number(ClusterVersion version) {

@@ -12,7 +12,10 @@ KEELKV = BUILD_DIRECTORY / "keelkv"
 # Honors the environment variables KEELKV_CRASH_AT and KEELKV_ENABLE.
 KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
 CLOCK_SHIM = REPOSITORY_ROOT / "build" / "libclock_shim.so"
-RELEASED_KEELKV = {"0.4.0": REPOSITORY_ROOT / "build" / "previous-release" / "0.4.0" / "keelkv"}
+RELEASED_KEELKV = {
+    version: REPOSITORY_ROOT / "build" / "previous-release" / version / "keelkv"
+    for version in ("0.4.0", "0.5.0")
+}
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 
