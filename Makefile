@@ -55,7 +55,7 @@ run-cluster-tests:
 	$(PYTEST) -m "not soak" tests --ignore tests/regression
 
 run-regression-scripts:
-	$(PYTEST) tests/regression
+	$(PYTEST) -m "not soak" tests/regression
 
 TRANSACTION_FAULT_TESTS := $(patsubst %,tests/fault/test_%.py,compression controller crashes drain \
   endpoint_history gray_failures log_node_storage lost_commits lost_disks mixed_faults move_slots \

@@ -2,7 +2,8 @@
 
 A script ends with `run_main(main)`. If it assigns KNOWN_ISSUE, its bug is open, and it is an
 expected failure, which is strict unless it also assigns IS_RACE_DEPENDENT. A failed setup is never
-expected. With KEELKV_CONTROL_RUN=1, the scripts leave their triggers out.
+expected. A script that assigns IS_SOAK runs only in `make soak`. With KEELKV_CONTROL_RUN=1, the
+scripts leave their triggers out.
 """
 
 import os
@@ -55,7 +56,7 @@ def list_paths_in_start_order():
 def list_scripts():
     for path in list_paths_in_start_order():
         source = path.read_text()
-        marks = []
+        marks = [pytest.mark.soak] if "\nIS_SOAK = True" in source else []
         if known_issue := re.search(r'^KNOWN_ISSUE = "(.*)"', source, re.MULTILINE):
             is_strict = "\nIS_RACE_DEPENDENT = True" not in source
             marks.append(
