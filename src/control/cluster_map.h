@@ -27,7 +27,7 @@ enum class SharedTableId : std::uint8_t { kUsers, kSettings };
 // These entries of the settings table hold cluster versions. Release 0.2 preserves them there.
 inline constexpr std::string_view kVersionKey = "cluster-version";
 inline constexpr std::string_view kRequiredVersionKey = "required-cluster-version";
-// This has the version before the last upgrade, if that has led to version 4 or later.
+// This has the cluster's last version below 4, if an upgrade by this release has left that.
 inline constexpr std::string_view kPreviousVersionKey = "previous-cluster-version";
 
 struct NodeRecord {

@@ -37,17 +37,22 @@ Status check_edit_size(Arguments arguments) {
 
 // A node disables a user whose rules name a command that it does not know.
 Status check_rule_version(const UserCodec& codec, std::string_view rule, ClusterVersion version) {
-  const std::set<std::string_view> commands_of_version_4 = {
-      "keelkv|await",    "keelkv|execute",         "keelkv|execute-read", "keelkv|resolve",
-      "keelkv|forget",   "keelkv|prepare",         "keelkv|release",      "keelkv|read",
-      "keelkv|validate", "keelkv|confirm-stopped", "keelkv|read-slots",   "keelkv|write-slots",
-      "keelkv|drain",    "keelkv|route",           "keelkv|undrain",      "keelkv|move-slots",
-      "keelkv|top"};
-  if (version >= ClusterVersion::k4 || (!rule.starts_with('+') && !rule.starts_with('-')))
-    return {};
+  using enum ClusterVersion;
+  const std::map<std::string_view, ClusterVersion> versions_by_command = {
+      {"keelkv|confirm-stopped", k4}, {"keelkv|read-slots", k4},
+      {"keelkv|write-slots", k4},     {"keelkv|drain", k4},
+      {"keelkv|route", k4},           {"keelkv|undrain", k4},
+      {"keelkv|move-slots", k4},      {"keelkv|top", k4},
+      {"keelkv|await", k5},           {"keelkv|execute", k5},
+      {"keelkv|execute-read", k5},    {"keelkv|resolve", k5},
+      {"keelkv|forget", k5},          {"keelkv|prepare", k5},
+      {"keelkv|release", k5},         {"keelkv|read", k5},
+      {"keelkv|validate", k5}};
+  if (!rule.starts_with('+') && !rule.starts_with('-')) return {};
   for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));
        spec != nullptr; spec = spec->parent) {
-    if (!commands_of_version_4.contains(spec->name)) continue;
+    const auto required = versions_by_command.find(spec->name);
+    if (required == versions_by_command.end() || required->second <= version) continue;
     return make_error(ErrorCode::kUnsupportedVersion,
                       "The previous release does not know this command; run `keelkv cluster "
                       "finalize-upgrade` first");

@@ -106,6 +106,9 @@ void MoveCoordinator::process_message(std::string_view bytes, MonotonicTime now)
                         [&](const ImportFinishWithOutcomes& request) {
                           target_.handle_finish(request, now);
                         },
+                        [&](const ImportFinishWithCause& finish) {
+                          target_.handle_finish(finish.request, now, finish.source_lsn);
+                        },
                         [&](const ImportReply& reply) { source_.handle_reply(reply, now); }},
              *message);
 }

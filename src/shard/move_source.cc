@@ -365,12 +365,15 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
                       .code = attempt_ ? attempt_->unsent_code : std::nullopt,
                       .expiry_watermark = context_.database->get_expiry_watermark()};
   // The freeze has committed, so the table has every receipt of the slots.
-  if (const OutcomeTable& table = context_.outcomes->get_table();
-      !table.is_empty() || context_.host.get_cluster_version() >= ClusterVersion::k4) {
+  const OutcomeTable& table = context_.outcomes->get_table();
+  const bool has_cause = context_.host.get_cluster_version() >= ClusterVersion::k5;
+  if (has_cause || !table.is_empty()) {
     const std::string outcomes = table.is_empty() ? "" : table.encode_export(frozen.slots);
-    context_.send_message(frozen.peer_shard,
-                          ImportFinishWithOutcomes{std::move(finish), reads_.is_being_read(now),
-                                                   outcomes, context_.applied_lsn});
+    ImportFinishWithOutcomes request{std::move(finish), reads_.is_being_read(now), outcomes};
+    context_.send_message(
+        frozen.peer_shard,
+        has_cause ? SlotMoveMessage(ImportFinishWithCause{std::move(request), context_.applied_lsn})
+                  : SlotMoveMessage(std::move(request)));
   } else if (reads_.is_being_read(now)) {
     context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
   } else {

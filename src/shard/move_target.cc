@@ -214,7 +214,8 @@ Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_im
       &state);
 }
 
-void MoveTarget::handle_finish(const ImportFinishWithOutcomes& request, MonotonicTime now) {
+void MoveTarget::handle_finish(const ImportFinishWithOutcomes& request, MonotonicTime now,
+                               Lsn source_lsn) {
   const ImportFinish& finish = request.finish;
   const SlotOwnership& ownership = context_.slots;
   if (!context_.is_accepting_commands || ownership.has_uncommitted_state() ||
@@ -243,8 +244,7 @@ void MoveTarget::handle_finish(const ImportFinishWithOutcomes& request, Monotoni
         request.is_during_read ||
         (is_keyless_pause_overdue(now) && admission_.has_paused_keyless_command());
     if (!request.outcomes.empty()) context_.outcomes->log_import(request.outcomes);
-    send_reply(take_ownership(finish, is_source_being_read, request.source_lsn), transfer,
-               owned_outcome);
+    send_reply(take_ownership(finish, is_source_being_read, source_lsn), transfer, owned_outcome);
   } else {
     reach_injection_point("move_target_refusing");
     send_reply(supersede_import(transfer, /*is_importing=*/false), transfer,

@@ -15,7 +15,9 @@ class MoveTarget {
       : context_(context), admission_(admission) {}
 
   void handle_chunk(const ImportChunk& chunk, MonotonicTime now);
-  void handle_finish(const ImportFinishWithOutcomes& request, MonotonicTime now);
+  // `source_lsn` is 0 before cluster version 5.
+  void handle_finish(const ImportFinishWithOutcomes& request, MonotonicTime now,
+                     Lsn source_lsn = 0);
   void tick(MonotonicTime now);
   void begin_term(MonotonicTime now) { reads_.record_read(now); }
   void end_term();

@@ -120,6 +120,10 @@ class Shard final {
   Role get_role() const { return context_.role; }
   Epoch get_epoch() const { return context_.get_epoch(); }
   ClusterVersion get_cluster_version() const { return context_.host.get_cluster_version(); }
+  // Release 0.5 would ignore their locks.
+  bool supports_transactions_across_shards() const {
+    return get_cluster_version() >= ClusterVersion::k5;
+  }
   Lsn get_applied_lsn() const { return context_.session->get_last_lsn(); }
   // A replica that has applied this LSN has all of the primary's writes.
   Lsn get_last_write_lsn() const {

@@ -62,12 +62,17 @@ struct ImportFinishDuringRead {
   ImportFinish finish;
 };
 
-// Replaces both from cluster version 4 on.
+// Replaces both if the source has outcomes, which it can have only from cluster version 4 on.
 struct ImportFinishWithOutcomes {
   ImportFinish finish;
   bool is_during_read = false;
   std::string_view outcomes;  // See OutcomeTable::encode_export().
-  Lsn source_lsn = 0;         // This is committed, and not below the freeze. It becomes a Cause.
+};
+
+// Replaces all three from cluster version 5 on.
+struct ImportFinishWithCause {
+  ImportFinishWithOutcomes request;
+  Lsn source_lsn = 0;  // This is committed, and not below the freeze. It becomes a Cause.
 };
 
 enum class ImportOutcome : std::uint8_t {
@@ -88,6 +93,6 @@ struct ImportReply {
 };
 
 using SlotMoveMessage = std::variant<ImportChunk, ImportFinish, ImportReply, ImportFinishDuringRead,
-                                     ImportFinishWithOutcomes>;
+                                     ImportFinishWithOutcomes, ImportFinishWithCause>;
 
 }  // namespace keelkv::shard

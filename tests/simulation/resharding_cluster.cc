@@ -235,6 +235,9 @@ void ReshardingCluster::send_message(std::string bytes) {
           [&](const shard::ImportFinishWithOutcomes& request) {
             return moves_[request.finish.transfer.attempt.move_id - 1].target;
           },
+          [&](const shard::ImportFinishWithCause& finish) {
+            return moves_[finish.request.finish.transfer.attempt.move_id - 1].target;
+          },
           [&](const auto& request) { return moves_[request.transfer.attempt.move_id - 1].target; }},
       message);
   if (const auto* finish = std::get_if<shard::ImportFinish>(&message))
@@ -243,6 +246,8 @@ void ReshardingCluster::send_message(std::string bytes) {
     finished_attempt_ = request->finish.transfer.attempt;
   if (const auto* request = std::get_if<shard::ImportFinishWithOutcomes>(&message))
     finished_attempt_ = request->finish.transfer.attempt;
+  if (const auto* finish = std::get_if<shard::ImportFinishWithCause>(&message))
+    finished_attempt_ = finish->request.finish.transfer.attempt;
   const auto* reply = std::get_if<shard::ImportReply>(&message);
   if (reply != nullptr && last_fault_time_ < 0s &&
       ((reply->outcome == shard::ImportOutcome::kInterrupted &&

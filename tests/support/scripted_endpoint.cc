@@ -126,6 +126,7 @@ ScriptedEndpoint::ScriptedEndpoint(EndpointKind kind)
       return true;
     });
   }
+  topology.cluster_version = kNewestClusterVersion;
   topology.shards = {route, route};
   topology.shards[1].id = 1;
   for (std::size_t slot = 0; slot < kSlotCount; ++slot)

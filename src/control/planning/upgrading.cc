@@ -104,7 +104,7 @@ void plan_finalization(MapEditor& editor, const ClusterView& view) {
            view.get_node(entry.first).stored_version >= version;
   };
   if (version > map.get_version() && std::ranges::all_of(map.nodes, has_stored_version)) {
-    if (version >= ClusterVersion::k4)
+    if (version >= ClusterVersion::k4 && map.get_version() < ClusterVersion::k4)
       editor.apply_change(make_version_entry(kPreviousVersionKey, map.get_version()));
     editor.apply_change(make_version_entry(kVersionKey, version));
   }

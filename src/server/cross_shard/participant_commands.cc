@@ -62,8 +62,7 @@ class Preparation {
 
   void check_address() const {
     use_session(context_, [&](Session& session) {
-      // Release 0.4 would ignore the locks.
-      if (get_shard(session).get_cluster_version() < ClusterVersion::k4)
+      if (!get_shard(session).supports_transactions_across_shards())
         throw_error("ERR a transaction across shards needs `keelkv cluster finalize-upgrade`");
       if (request_.slot >= kSlotCount || request_.home_slot >= kSlotCount ||
           !serves_slot(session, request_.slot)) {

@@ -52,7 +52,16 @@ std::optional<Failure> check_argument_count(std::size_t argument_count, std::uin
 
 // Another endpoint may have known several shards, and chosen any slot as the home.
 bool EndpointChannel::needs_call_for_slots() const {
-  return !has_single_shard() || is_current_request_resent() || (watched_streams_ && is_watching());
+  return !has_single_shard() || (is_current_request_resent() && streams_.has_version_5()) ||
+         (watched_streams_ && is_watching());
+}
+
+// The endpoint that a router has left may have known a later cluster version, or a single shard.
+Dispatch EndpointChannel::refuse_call(std::uint32_t command_flags) {
+  if (!is_current_request_resent() || (command_flags & kWriteFlags) == 0)
+    return client_.refuse_request(make_rejection(kCrossSlotError));
+  if (client_.find_command_queue() != nullptr) client_.discard_block();
+  return client_.write_failure(make_uncertainty());
 }
 
 bool EndpointChannel::runs_spanning_script(const ClientRequest& request) const {

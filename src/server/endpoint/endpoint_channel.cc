@@ -171,8 +171,10 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
   if (spec.has_flag(kExecutesQueue | kHasToken)) [[unlikely]] {
     if (spec.has_flag(kExecutesQueue)) return submit_block();
     if (cross_shard::has_keys_outside_token_slot(client_.get_command_table(),
-                                                 client_request.arguments))
-      return submit_command_call(client_request);
+                                                 client_request.arguments)) {
+      return streams_.has_version_5() ? submit_command_call(client_request)
+                                      : refuse_call(spec.flags);
+    }
   }
   if (!client_request.slot && ReplicaWaiter::is_wait_command(spec)) [[unlikely]] {
     if (!requests_.empty()) return client_.postpone_request();
@@ -187,6 +189,10 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
       client_request.has_several_slots ||
       (is_watch && is_watching() && (slot != watched_slot_ || watched_streams_));
   if (has_several_slots && needs_call_for_slots()) [[unlikely]] {
+    if (!streams_.has_version_5()) {
+      if (is_watch) client_.get_watches().invalidate();
+      return refuse_call(spec.flags);
+    }
     if (is_watch) return submit_watch_call(client_request);
     return cross_shard::BlockingCall::accepts_command(spec, client_request.arguments)
                ? submit_blocking_call(client_request)
@@ -237,7 +243,7 @@ Dispatch EndpointChannel::submit_batchable_read(const ClientRequest& client_requ
 void EndpointChannel::allow_local_read(Request& request, std::string_view bytes) const {
   constexpr SequenceNumber kMinUnpipelinedCount = 16;
   if ((pipelined_sequence_ != 0 && first_sequence_ < pipelined_sequence_ + kMinUnpipelinedCount) ||
-      bytes.size() > kMaxChunkBytes || request.is_during_watch ||
+      !streams_.has_version_5() || bytes.size() > kMaxChunkBytes || request.is_during_watch ||
       client_.find_tracker() != nullptr) {
     return;
   }
@@ -253,7 +259,8 @@ Dispatch EndpointChannel::submit_block() {
   const bool has_several_slots =
       queue.has_several_slots ||
       (watched_slot && (has_watch_of_several_slots_ || slot != watched_slot));
-  if (has_several_slots && needs_call_for_slots()) return submit_block_call(slot);
+  if (has_several_slots && needs_call_for_slots())
+    return streams_.has_version_5() ? submit_block_call(slot) : refuse_call(queue.flags);
   Dispatch dispatch = Dispatch::kRefused;
   if (!is_split || check_block(queue)) {
     Request* const request =

@@ -282,6 +282,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
 
   // Returns whether the current request needs a call if it has keys of several slots.
   bool needs_call_for_slots() const;
+  // Ends the current request, which would need a call, before ClusterVersion::k5.
+  Dispatch refuse_call(std::uint32_t command_flags);
   Dispatch submit_command_call(const ClientRequest& request);
   Dispatch submit_blocking_call(const ClientRequest& request);
   Dispatch submit_block_call(Slot slot);

@@ -18,8 +18,9 @@ constexpr std::size_t kMaxBatchBytes = 256 * kKiB;
 
 // A router's resend may have a stored reply, which only an ordinary request finds.
 bool EndpointChannel::may_batch_read(const ClientRequest& request) const {
-  return has_total_order_ && is_repeatable_read(*request.spec) && !request.has_several_slots &&
-         request.bytes.size() <= kMaxChunkBytes && !is_watching() && !is_current_request_resent();
+  return has_total_order_ && streams_.has_version_5() && is_repeatable_read(*request.spec) &&
+         !request.has_several_slots && request.bytes.size() <= kMaxChunkBytes && !is_watching() &&
+         !is_current_request_resent();
 }
 
 bool EndpointChannel::try_start_read_batch() {

@@ -229,7 +229,9 @@ void EndpointChannel::handle_stream_end(const ShardStream& stream, LostNode lost
     // A request that has been on two stopped nodes may be the cause, and must not run on the third.
     if (lost_node == 0) continue;
     if (request.lost_node != 0 && request.lost_node != lost_node) {
-      if (!request.may_write || (request.flags & kOnlySeeksReceipt) != 0) fail_request(index);
+      if (!request.may_write || (request.flags & kOnlySeeksReceipt) != 0 ||
+          !streams_.has_version_5())
+        fail_request(index);
       request.flags |= kOnlySeeksReceipt;
     }
     request.lost_node = lost_node;

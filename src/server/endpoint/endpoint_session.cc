@@ -282,6 +282,8 @@ std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& re
   }
   if ((relayed.flags & kHasSeveralSlots) != 0) {
     if (!get_port_executor().find_shard()->get_slot_ownership().get_owned_slots().all()) {
+      if (!get_port_executor().find_shard()->supports_transactions_across_shards())
+        return refuse_request(make_rejection(kCrossSlotError));
       return_request();
       return postpone_request();
     }
@@ -357,7 +359,9 @@ bool EndpointSession::try_reroute_request(shard::Admission admission) {
   const bool has_moved = admission == shard::Admission::kNotPrimary ||
                          !get_locator().may_serve_slot(slot) ||
                          !get_port_executor().find_shard()->get_slot_ownership().is_served(slot);
-  has_moved ? end_stream(admission) : return_request();
+  has_moved || !get_port_executor().find_shard()->supports_transactions_across_shards()
+      ? end_stream(admission)
+      : return_request();
   return true;
 }
 

@@ -191,6 +191,7 @@ void EndpointStreams::apply_topology(std::shared_ptr<const control::Topology> to
   const std::shared_ptr<const control::Topology> previous =
       std::exchange(topology_, std::move(topology));
   if (previous == topology_) return;
+  has_version_5_ = topology_->cluster_version >= ClusterVersion::k5;
   schedule_update();
   std::erase_if(indexes_by_shard_, [this](const auto& entry) {
     if (topology_->find_shard(entry.first) != nullptr) return false;

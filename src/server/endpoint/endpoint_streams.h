@@ -100,6 +100,8 @@ class EndpointStreams {
   // Two slots have the same index if they have the same stream.
   std::uint16_t get_stream_index(Slot slot) const { return stream_indexes_.get_value(slot); }
   bool has_single_shard() const { return has_single_shard_; }
+  // Transactions across shards, local reads and kOnlySeeksReceipt need ClusterVersion::k5.
+  bool has_version_5() const { return has_version_5_; }
   const std::shared_ptr<Origin>& get_origin() const { return origin_; }
   shard::StampSource& get_stamps() { return stamps_; }
   ContextTable& get_contexts() { return contexts_; }
@@ -171,6 +173,7 @@ class EndpointStreams {
   std::map<ShardId, StreamIndex> indexes_by_shard_;  // This has the topology's shards.
   std::map<Slot, HeldSlot> held_slots_;
   bool has_single_shard_ = false;
+  bool has_version_5_ = false;
   bool has_had_request_ = false;
   std::vector<ChannelIndex> free_indexes_;
   ChannelList active_channels_;

@@ -71,6 +71,7 @@ enum RequestFlags : std::uint16_t {
   kIsSingleRead = 1 << 6,
   kFollowsSingleRead = 1 << 7,
   kHasTotalOrder = 1 << 8,  // The client's requests are ordered across all slots.
+  // --- These need ClusterVersion::k5 ---
   // A worker sends the request for no client. It has no user, and no pause or overload delays it.
   kIsWorkerRequest = 1 << 9,
   // The write has been on two stopped nodes and may be the cause, so it must not execute on the
@@ -124,7 +125,7 @@ enum class Progress : std::uint8_t {
   // must disconnect it.
   kAborted,
   // It needs keys of other shards, and has had no effect. The primary drops it, the client's
-  // watches, and the client's later requests up to ClientEvent::kClose.
+  // watches, and the client's later requests up to ClientEvent::kClose. Needs ClusterVersion::k5.
   kReturned,
 };
 

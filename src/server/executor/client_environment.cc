@@ -85,8 +85,10 @@ std::optional<ScriptDenial> ClientEnvironment::check_script_command(const Comman
     const Slot slot = get_key_slot(arguments[index]);
     if (!get_shard().get_slot_ownership().is_owned(slot)) {
       // This undoes the whole request, which the endpoint repeats as a transaction across shards.
-      if (session_.is_endpoint_session() && !admits_foreign_keys())
+      if (session_.is_endpoint_session() && !admits_foreign_keys() &&
+          get_shard().supports_transactions_across_shards()) {
         get_shard().get_command_runner().set_postponed_request({.slot = slot});
+      }
       return admits_foreign_keys();
     }
     return !port_.get_locator().is_unverified(slot) && is_admitted(slot);

@@ -284,7 +284,7 @@ void ForwardedClient::record_failure(const Failure& failure) {
 
 bool ForwardedClient::needs_logged_outcome(std::string_view reply) const {
   return reply.starts_with('-') && reports_failures_ &&
-         get_port_executor().get_topology().cluster_version >= ClusterVersion::k4;
+         get_port_executor().get_topology().cluster_version >= ClusterVersion::k5;
 }
 
 void ForwardedClient::keep_unlogged_reply(SequenceNumber sequence, std::string_view reply,

@@ -99,7 +99,7 @@ enum class ItemType : std::uint8_t {
   kFailure,
   kBlockFailure,  // This is kFailure with Failure::discards_block.
 
-  // --- While the shard has local reads, which need ClusterVersion::k4 ---
+  // --- While the shard has local reads, which need ClusterVersion::k5 ---
   kConditionalOffer,  // `payload` is a log::Offer and a list of OfferCondition.
   kDismissHolder,     // The gateway gets no timely acknowledgements from the holder `value`.
   kAnnouncedRequest,  // The gateway has announced the preceding request, with the number `value`.
@@ -144,8 +144,7 @@ enum class ItemType : std::uint8_t {
   kStreamEnd,            // `payload` is an optional Redirection. This is the last item.
   // `payload` answers the read `sequence`, which has kMayBeLocal, and may overtake or fall behind
   // other clients' replies. It comes from the relay's copy, or from the primary. The relay holds
-  // the latter
-  // until the LSN `value` is durable.
+  // the latter until the LSN `value` is durable. Needs ClusterVersion::k5.
   kLocalReply,
 
   // --- On a feed, which needs ClusterVersion::k4; see endpoint/feed_senders.h ---
@@ -155,7 +154,7 @@ enum class ItemType : std::uint8_t {
   kFeedHeartbeat,
   kFeedData,
 
-  // --- Between two copies, with ClusterVersion::k4; see docs/contributors/local-reads.md ---
+  // --- Between two copies, with ClusterVersion::k5; see docs/contributors/local-reads.md ---
   kOpenPromiseStream = 80,     // It leads from a holder to the primary of the shard `value`.
   kOpenAcknowledgementStream,  // It leads from a gateway to a holder of the shard `value`.
   kSubscribe,                  // `value` is the HolderId, and `payload` the name of its node.

@@ -149,7 +149,7 @@ void PromiseHolder::finish_window(MonotonicTime now) {
 void PromiseHolder::subscribe(MonotonicTime now) {
   const shard::Shard& shard = get_shard();
   if (shard.get_role() != shard::Role::kReplica || shard.get_primary_node().empty() ||
-      shard.get_cluster_version() < ClusterVersion::k4 || !get_clocks().has_confirmer()) {
+      shard.get_cluster_version() < ClusterVersion::k5 || !get_clocks().has_confirmer()) {
     return;
   }
   Link* const link = port_.find_link(shard.get_primary_node());

@@ -121,6 +121,11 @@ TEST(CompactFormatTest, SlotStateAndMoveMessagesKeepTheirBytes) {
                               .code = {},
                               .expiry_watermark = 5},
                  {1, 1, 2, 3, 4, 0, 5, 6, 7, 8, 0, 10});
+  const ImportFinishWithOutcomes with_outcomes{
+      .finish = {.transfer = transfer}, .is_during_read = true, .outcomes = "o"};
+  expect_message(with_outcomes, {4, 1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 1, 1, 'o'});
+  expect_message(ImportFinishWithCause{.request = with_outcomes, .source_lsn = 9},
+                 {5, 1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 1, 1, 'o', 9});
   expect_message(ImportReply{.attempt = attempt,
                              .outcome = ImportOutcome::kOwned,
                              .chunk_count = 5,
