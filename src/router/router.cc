@@ -62,6 +62,10 @@ void Router::stop_sessions(bool is_forced) {
   for (const auto& [id, session] : sessions_) session->stop(is_forced);
 }
 
+void Router::send_final_acknowledgement() {
+  if (link_ != nullptr) acknowledge_stamps(read_clock());
+}
+
 std::size_t Router::count_pending_requests() const {
   std::size_t count = 0;
   for (const ClientSession& session : waiting_sessions_) count += session.get_request_count();
@@ -137,12 +141,19 @@ void Router::acknowledge_stamps(MonotonicTime now) {
   AcknowledgeOrigin frame{.end_stamp = last_stamp_ + 1};
   std::vector<StampRange>& ranges = frame.pending_ranges;
   std::int64_t listed_count = 0;
+  if (now - sample_time_ >= kMaxUnlistedWait) {
+    sample_time_ = now;
+    old_stamp_ = std::exchange(sampled_stamp_, last_stamp_);
+  }
   for (const ClientSession& session : waiting_sessions_) {
     if (reach_injection_point("bug_router_acknowledges_pending_request")) break;
-    if (now - session.get_waiting_since() > kMaxUnlistedWait) {
+    if (session.get_oldest_stamp() == 0) continue;
+    // A long pipeline has old stamps although it keeps getting replies.
+    if (now - session.get_waiting_since() > kMaxUnlistedWait ||
+        session.get_oldest_stamp() <= old_stamp_) {
       listed_count += session.get_request_count();
       session.append_pending_ranges(ranges);
-    } else if (session.get_oldest_stamp() != 0) {
+    } else {
       frame.end_stamp = std::min(frame.end_stamp, session.get_oldest_stamp());
     }
   }

@@ -57,6 +57,8 @@ class Router final : private EndpointLink::Receiver {
   void flush();
   // See ClientSession::stop().
   void stop_sessions(bool is_forced);
+  // Call this last before the exit, so that the shards delete the stored replies.
+  void send_final_acknowledgement();
 
   std::size_t get_session_count() const { return sessions_.size(); }
   std::size_t count_pending_requests() const;
@@ -127,6 +129,10 @@ class Router final : private EndpointLink::Receiver {
   std::optional<MonotonicTime> drain_start_time_;
   Stamp next_stamp_ = 1;
   Stamp last_stamp_ = 0;
+  // The first was `last_stamp_` at least kMaxUnlistedWait ago, and the second at `sample_time_`.
+  Stamp old_stamp_ = 0;
+  Stamp sampled_stamp_ = 0;
+  MonotonicTime sample_time_;
   std::string last_acknowledgement_;
   MonotonicTime next_acknowledgement_time_;
   std::unordered_map<std::uint64_t, MessageSource> message_sources_;

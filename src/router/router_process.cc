@@ -20,6 +20,7 @@ constexpr Duration kStartTimeout = 5s;
 // the second, it no longer waits for clients to read their replies.
 constexpr Duration kGracefulStopDuration = 2s;
 constexpr Duration kMaxStopDuration = 10s;
+constexpr Duration kFinalFlushDuration = 2ms;
 
 class RouterProcess final : private Host {
  public:
@@ -78,6 +79,8 @@ Result<int> RouterProcess::run() {
     return ((stop_time_ || is_replaced_) && router_.get_session_count() == 0) ||
            (stop_time_ && read_clock() - *stop_time_ >= kMaxStopDuration);
   });
+  router_.send_final_acknowledgement();
+  loop_.run_until([] { return false; }, read_clock() + kFinalFlushDuration);
   return program_ ? *program_->poll_exit_status() : 0;
 }
 

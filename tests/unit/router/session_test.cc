@@ -121,6 +121,22 @@ TEST_F(SessionTest, AcknowledgesNoUnansweredStampAndPassesABlockedOne) {
               FieldsAre(kFirstStamp + 2, ElementsAre(FieldsAre(kFirstStamp, 1))));
 }
 
+TEST_F(SessionTest, AcknowledgementPassesAPipelineThatAdvancesSlowly) {
+  constexpr Stamp kPipelineLength = 20;
+  std::string pipeline;
+  for (Stamp index = 0; index < kPipelineLength; ++index) pipeline += "INCR a\r\n";
+  add_client_with_input(pipeline);
+  add_client_with_input("LPOP list\r\n");
+  answer(2, "$1\r\nx\r\n");
+  for (int count = 0; count < 6; ++count) {
+    answer(1, ":1\r\n");
+    advance_time(50ms);
+  }
+  EXPECT_THAT(get_path().list_frames<AcknowledgeOrigin>().back(),
+              FieldsAre(kFirstStamp + kPipelineLength + 1,
+                        ElementsAre(FieldsAre(kFirstStamp + 6, kPipelineLength - 6))));
+}
+
 TEST_F(SessionTest, AcknowledgesAReplyAtOnceIfAnotherRequestIsUnanswered) {
   add_client_with_input("GET a\r\nSET b 1\r\n");
   answer(1, "$-1\r\n");
