@@ -21,7 +21,12 @@ std::vector<store::Entry*> list_archived_tokens(RebuiltShard& shard, Slot slot) 
 std::optional<client::Request> make_token_request(Slot slot, const store::Entry& token) {
   using commands::TokenValue;
   TokenValue value = TokenValue::decode(token.get_string());
-  if (value.version == 0 || token.get_deadline() == store::kNoDeadline) return std::nullopt;
+  if (value.version == 0) return std::nullopt;
+  // Release 0.5.0 stored no deadline for the token of a large block with keys of several slots.
+  const UnixMilliseconds deadline =
+      token.get_deadline() != store::kNoDeadline
+          ? token.get_deadline()
+          : get_unix_milliseconds() + (1000 * server::kMaxTokenSeconds);
   std::string name(token.get_name());
   // Format 2 differs from format 1 only in its name.
   if (value.version == TokenValue::kUnhashedVersion) {
@@ -30,9 +35,9 @@ std::optional<client::Request> make_token_request(Slot slot, const store::Entry&
   }
   if (value.reply.size() > kMaxRestoredReplyBytes)
     value = {.version = value.version, .scope = value.scope};
-  return client::Request{slot,
-                         {"TOKENSET", get_slot_tag(slot), std::move(name), value.encode(),
-                          std::to_string(token.get_deadline())}};
+  return client::Request{
+      slot,
+      {"TOKENSET", get_slot_tag(slot), std::move(name), value.encode(), std::to_string(deadline)}};
 }
 
 }  // namespace keelkv::backup

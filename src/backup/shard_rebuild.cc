@@ -105,12 +105,16 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
   return {};
 }
 
-// All keys of a group are in one slot.
 Status RebuiltShard::apply_group_record(std::string_view record) {
   if (shard::get_record_type(record) == shard::RecordType::kGroupBegin) {
     KEELKV_ASSIGN_OR_RETURN(const shard::ForkKeys keys, shard::decode_begin_record(record));
+    const auto is_in_selected_slot = [this](const store::KeyName& key) {
+      return filter_.slots[key.table % kSlotCount];
+    };
     is_skipping_group_ =
-        !keys.locked.empty() && !filter_.slots[keys.locked.front().table % kSlotCount];
+        !keys.locked.empty() && std::ranges::none_of(keys.locked, is_in_selected_slot);
+    if (!is_skipping_group_ && !std::ranges::all_of(keys.shared, is_in_selected_slot))
+      return make_error(ErrorCode::kCancelled, "a large command has used keys of other slots");
     const auto is_kept = [this](const store::KeyName& key) {
       return key.table < kSlotCount && filter_.keeps_key(key.table, key.name);
     };

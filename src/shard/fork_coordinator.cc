@@ -68,9 +68,7 @@ bool ForkCoordinator::reserve_snapshot_position() {
 }
 
 bool ForkCoordinator::has_locked_key_in(const SlotSet& slots) const {
-  const RecordGroup* group = scheduler_.find_open_group();
-  return replayer_.has_open_group() ||
-         (group != nullptr && slots[group->get_locked_keys().front().table % kSlotCount]);
+  return replayer_.has_open_group() || scheduler_.has_open_group_in(slots);
 }
 
 Status ForkCoordinator::apply_group_record(std::string_view record) {

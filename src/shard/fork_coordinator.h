@@ -22,7 +22,7 @@ class ForkCoordinator {
   bool has_open_group() const {
     return replayer_.has_open_group() || scheduler_.find_open_group() != nullptr;
   }
-  // Returns whether a record group may still change a key of `slots`.
+  // Returns whether a record group may still change a key or log a receipt of `slots`.
   bool has_locked_key_in(const SlotSet& slots) const;
   // See Shard::reserve_snapshot_position().
   bool reserve_snapshot_position();

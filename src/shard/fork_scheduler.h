@@ -29,6 +29,9 @@ class ForkScheduler {
   const RecordGroup* find_open_group() const {
     return writer_ && writer_->get_closing_lsn() == 0 ? &writer_->get_group() : nullptr;
   }
+  bool has_open_group_in(const SlotSet& slots) const {
+    return find_open_group() != nullptr && (writer_->get_pinned_slots() & slots).any();
+  }
 
   // Interrupts all requests, after the records above `commit_lsn` were undone. Returns the group
   // that is open at that LSN, if any.

@@ -32,6 +32,7 @@ GroupWriter::GroupWriter(ShardContext& context, const ForkKeys& keys,
     : context_(context),
       execution_(*execution),
       group_(std::make_unique<RecordGroup>(*context.database, keys.locked)),
+      pinned_slots_(keys.get_pinned_slots()),
       begin_lsn_(context.append_observed_record(encode_begin_record(keys))),
       begin_time_(now),
       encoder_(std::in_place, std::move(execution), context.make_task_runner(TaskLength::kShort)) {

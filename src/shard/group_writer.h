@@ -25,6 +25,7 @@ class GroupWriter {
   // Returns 0 until the closing record is logged.
   Lsn get_closing_lsn() const { return closing_lsn_; }
   const RecordGroup& get_group() const { return *group_; }
+  const SlotSet& get_pinned_slots() const { return pinned_slots_; }
 
   // Ends the writer, after the records above `commit_lsn` were undone. Returns the group if it is
   // open at that LSN.
@@ -45,6 +46,7 @@ class GroupWriter {
   ShardContext& context_;
   ForkExecution& execution_;
   std::unique_ptr<RecordGroup> group_;
+  const SlotSet pinned_slots_;
   const Lsn begin_lsn_;
   const MonotonicTime begin_time_;
   // This is set once the result of the execution has been checked.

@@ -73,8 +73,9 @@ void MoveSource::start_move(SlotMove move) {
   }
 }
 
-bool MoveSource::is_exporting(Slot slot, MonotonicTime now) const {
-  return move_ && (attempt_ || now >= next_attempt_time_) && make_slot_set(move_->slots)[slot];
+bool MoveSource::is_exporting(const SlotSet& slots, MonotonicTime now) const {
+  return move_ && (attempt_ || now >= next_attempt_time_) &&
+         (make_slot_set(move_->slots) & slots).any();
 }
 
 void MoveSource::tick(MonotonicTime now) {

@@ -36,8 +36,8 @@ class MoveSource {
   // Returns whether there is more to do at once.
   bool run_step(MonotonicTime now);
   bool is_active() const { return move_ || context_.slots.get_state().frozen; }
-  // Returns whether an attempt to move `slot` is running or is about to start.
-  bool is_exporting(Slot slot, MonotonicTime now) const;
+  // Returns whether an attempt to move one of `slots` is running or is about to start.
+  bool is_exporting(const SlotSet& slots, MonotonicTime now) const;
   // Returns when run_step() must be called again, if no reply is expected that causes a call.
   std::optional<MonotonicTime> get_poll_time() const;
   void tick(MonotonicTime now);

@@ -27,6 +27,12 @@ std::vector<store::KeyName> read_keys(ByteReader& reader) {
 
 }  // namespace
 
+SlotSet ForkKeys::get_pinned_slots() const {
+  SlotSet slots;
+  for (const store::KeyName& key : shared) slots.set(key.table % kSlotCount);
+  return slots.count() > 1 ? slots.set() : slots;
+}
+
 std::string encode_group_record(RecordType type, std::string_view payload) {
   std::string record(1, static_cast<char>(type));
   record += payload;

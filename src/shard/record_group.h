@@ -13,12 +13,17 @@
 #include <string>
 #include <vector>
 
+#include "base/slot.h"
 #include "shard/record_type.h"
 #include "store/fork.h"
 
 namespace keelkv::shard {
 
 struct ForkKeys {
+  // Returns the slots that must not move while the record group is open. A request with keys of
+  // several slots needs all slots on its shard, and its receipt is ordered with all of them.
+  SlotSet get_pinned_slots() const;
+
   // These are the keys that the fork starts with.
   std::vector<store::KeyName> shared;
   // These are the keys that the request may write. Without any, it needs no record group.

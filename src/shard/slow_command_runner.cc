@@ -6,17 +6,18 @@
 
 namespace keelkv::shard {
 
-bool SlowCommandRunner::can_fork(const Operation& request, const ForkKeys& keys) const {
+bool SlowCommandRunner::can_fork(const ForkKeys& keys) const {
   // The target of a move gets only the effects of ordinary records.
   return forks_.can_start(keys, context_.now) &&
-         (keys.locked.empty() || !move_source_.is_exporting(*request.slot, context_.now) ||
+         (keys.locked.empty() ||
+          !move_source_.is_exporting(keys.get_pinned_slots(), context_.now) ||
           reach_injection_point("bug_fork_write_during_move"));
 }
 
 Dependency SlowCommandRunner::start_fork(ReplyGate& gate, const Operation& request,
                                          const ForkKeys& keys,
                                          std::shared_ptr<ForkedRequest> forked_request) {
-  if (!can_fork(request, keys)) {
+  if (!can_fork(keys)) {
     commands_.set_postponed_request(
         {.access = request.access, .slot = request.slot, .wait_reason = store::WaitReason::kLock});
     return {};
@@ -24,7 +25,7 @@ Dependency SlowCommandRunner::start_fork(ReplyGate& gate, const Operation& reque
   const auto open_keys = [&](store::Transaction& transaction) {
     for (const store::KeyName& key : keys.shared) {
       key.table < kSlotCount ? transaction.open_without_value(key.name)
-                             : transaction.open_token(*request.slot, key.name);
+                             : transaction.open_token(key.table % kSlotCount, key.name);
     }
     for (const store::KeyName& key : keys.locked)
       store::PartLocks(transaction).wait_for_key(key.locate(), /*is_write=*/true);

@@ -16,8 +16,7 @@ class SlowCommandRunner {
       : context_(context), commands_(commands), forks_(forks), move_source_(move_source) {}
 
   // Starts `forked_request`, which takes effect as of this call, unless it is postponed as in
-  // Shard::execute(). Returns the dependency of opening the keys, which are in the slot of
-  // `request`.
+  // Shard::execute(). Returns the dependency of opening the keys.
   Dependency start_fork(ReplyGate& gate, const Operation& request, const ForkKeys& keys,
                         std::shared_ptr<ForkedRequest> forked_request);
   // Gates the reply from `reply_begin` on, with the `dependency` of ForkedRequest::finish().
@@ -39,7 +38,7 @@ class SlowCommandRunner {
   void abandon_offload();
 
  private:
-  bool can_fork(const Operation& request, const ForkKeys& keys) const;
+  bool can_fork(const ForkKeys& keys) const;
 
   ShardContext& context_;
   CommandRunner& commands_;

@@ -87,6 +87,11 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
   }
   if (request.token != nullptr) {
     const store::KeyName token_key = make_token_key(request.token->name);
+    // A write to another slot stores a reference to the token there, which has no lock.
+    const auto is_in_other_slot = [&](const store::KeyName& key) {
+      return key.table != token_key.table % kSlotCount;
+    };
+    if (std::ranges::any_of(locked, is_in_other_slot)) return std::nullopt;
     shared.insert(token_key);
     shared.insert({token_key.table, std::string(request.token->name)});
     locked.insert(token_key);
@@ -180,7 +185,7 @@ void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
   const TokenRequest* const token = request_.get().token;
   if (token == nullptr) return;
   const std::string name = make_token_key(token->name).name;
-  store::Key key = transaction.open_token(*operation_.slot, name);
+  store::Key key = transaction.open_token(get_key_slot(token->name), name);
   if (!key.exists() || key.get_deadline() != store::kNoDeadline) return;
   transaction.set_deadline(key, transaction.get_now_ms() + (1000 * token->lifetime_seconds));
 }

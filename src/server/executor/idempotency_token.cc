@@ -21,7 +21,6 @@ using namespace commands;
 
 namespace {
 
-constexpr std::int64_t kMaxTokenSeconds = 30 * 24 * 3600;
 constexpr std::int64_t kMaxPauseMs = 500;
 constexpr std::size_t kMaxTokenBytes = 1024;
 

@@ -12,6 +12,8 @@
 
 namespace keelkv::server {
 
+inline constexpr std::int64_t kMaxTokenSeconds = 30 * 24 * 3600;
+
 struct AtomicRequest;
 
 inline constexpr std::size_t kTokenHashBytes = 16;

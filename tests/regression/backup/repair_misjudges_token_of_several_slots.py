@@ -21,7 +21,6 @@ from regression.support.operator_helpers import (
     run_backup_once,
 )
 
-KNOWN_ISSUE = "repair misjudges token of several slots"
 IS_SOAK = True
 BLOCK = [
     ("MULTI",),

@@ -24,7 +24,6 @@ from regression.support.operator_helpers import (
     run_backup_once,
 )
 
-KNOWN_ISSUE = "repair skips large write of several slots"
 IS_SOAK = True
 HASH_TAG = "player:1"
 GOLD_KEY = f"{{{HASH_TAG}}}gold"

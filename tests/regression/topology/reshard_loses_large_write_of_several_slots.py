@@ -32,7 +32,6 @@ from regression.support.operator_helpers import (
     start_process,
 )
 
-KNOWN_ISSUE = "reshard loses large write of several slots"
 IS_SOAK = True
 BLOCK_DURATIONS_S = [0.06, 0.08, 0.04, 0.1, 0.05] * (1 if IS_CONTROL else 3)
 TIME_LIMIT_S = 120

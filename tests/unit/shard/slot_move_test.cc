@@ -119,6 +119,63 @@ TEST_F(SlotMoveTest, TargetThatLostChunksDoesNotTakeOwnership) {
   expect_move_to_finish();
 }
 
+// A large write has keys of the moved slot and of another, and sets the one that the parameter
+// names.
+class LargeWriteMoveTest : public SlotMoveTest, public testing::WithParamInterface<std::string> {
+ protected:
+  class Write final : public ForkedRequest, private ReplyGate::Owner {
+   public:
+    explicit Write(std::string name) : name_(std::move(name)) {}
+
+    bool try_start(Shard& shard, const std::shared_ptr<Write>& self) {
+      ForkKeys keys;
+      for (const std::string name : {"kept", "{moved}0"})
+        keys.shared.push_back({get_key_slot(name), name});
+      keys.locked = name_ == "kept" ? std::vector(1, keys.shared[0]) : keys.shared;
+      shard.get_slow_command_runner().start_fork(gate_, {Access::kWrite}, keys, self);
+      return !shard.get_command_runner().take_postponed_request();
+    }
+
+    std::optional<ForkOutcome> outcome;
+
+   private:
+    void execute(store::Transaction& transaction) override {
+      store::Key key = transaction.open(name_);
+      transaction.set_string(key, "written");
+    }
+    void finish(ForkOutcome result, const Dependency& /*dependency*/) override { outcome = result; }
+    void handle_gate_wakeup() override {}
+    void write_failed_reply(const FailedReply& /*reply*/, std::string& /*output*/) override {}
+
+    const std::string name_;
+    ReplyGate gate_{*this};
+  };
+
+  const std::shared_ptr<Write> write_ = std::make_shared<Write>(GetParam());
+};
+
+TEST_P(LargeWriteMoveTest, MoveWaitsForTheWrite) {
+  source_.held_tasks.emplace();
+  ASSERT_TRUE(write_->try_start(source_.shard, write_));
+  for (int round = 0; round < 100; ++round) exchange_messages();
+  EXPECT_EQ(target_.shard.get_database().get_digest(SlotSet().set(moved_slot_)), 0);
+  std::vector<store::BackgroundTask> tasks =
+      std::exchange(source_.held_tasks, {}).value_or(std::vector<store::BackgroundTask>());
+  for (store::BackgroundTask& task : tasks) task();
+  expect_move_to_finish();
+  EXPECT_EQ(write_->outcome, ForkOutcome::kExecuted);
+  TestClient& owner = GetParam() == "kept" ? source_client_ : target_client_;
+  owner.get(GetParam());
+  EXPECT_EQ(owner.take_replies(), "written ");
+}
+
+TEST_P(LargeWriteMoveTest, WriteWaitsForTheMove) {
+  exchange_messages();
+  EXPECT_FALSE(write_->try_start(source_.shard, write_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Keys, LargeWriteMoveTest, testing::Values("kept", "{moved}0"));
+
 // A client counts the source just after the target has permitted the freeze, and then waits there.
 class PausedReadTest : public SlotMoveTest {
  protected:
