@@ -157,7 +157,9 @@ bool ElementWriter::set_field_deadline(Key& key, std::string_view field,
 }
 
 bool ElementWriter::delete_field(Key& key, std::string_view field) {
-  if (key.hidden_before_ms_ != 0) [[unlikely]] {
+  // The owner of an imported hash may have hidden fields, which would keep it from being deleted.
+  if (key.hidden_before_ms_ != 0 ||
+      (state_.has_imported_keys && state_.is_foreign(key.location_.table))) [[unlikely]] {
     const LiveFields fields = key.get_live_fields();
     if (!fields.find_field(field)) return false;
     if (fields.get_size() == 1) return delete_key(key);

@@ -187,6 +187,17 @@ TEST_F(HomeTest, RenameOfAPackedHashDeletesItOnItsShard) {
   EXPECT_EQ(send({"HGET", "home", "rating"}).at(0).text, "7");
 }
 
+// The hash's owner may also have expired fields, which the export omits.
+TEST_F(HomeTest, RemovalOfTheLastExportedFieldDeletesTheKey) {
+  const ExecuteResult result =
+      execute(1, {"HDEL", "remote", "gold", "rating"}, {}, make_packed_fields());
+  EXPECT_EQ(client_reply, "2");
+  store::EffectWriter writer;
+  writer.write(kRemoteSlot, "remote", store::effect::DeleteField{"gold"});
+  writer.write(kRemoteSlot, "remote", store::effect::DeleteKey{});
+  EXPECT_EQ(result.decision.parts.at(0).effects, writer.take_bytes());
+}
+
 TEST_F(HomeTest, MalformedPackedHashGetsAnError) {
   const std::uint64_t digest = get_digest();
   execute(1, {"RENAME", "remote", "home"}, {}, make_packed_fields() + "x");
