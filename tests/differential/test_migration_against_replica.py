@@ -147,9 +147,38 @@ def run_histories(source, seeds, is_redis):
     time.sleep(MAX_SHORT_LIFETIME_S)
 
 
+def persist_short_lifetimes(source, seeds, _is_redis):
+    """A target that expires by its own clock loses these keys if the writes arrive late."""
+    for key in (f"{{{seed}}}{index}" for seed in seeds for index in range(2)):
+        commands = [("SET", key, 1, "PX", int(1000 * MAX_SHORT_LIFETIME_S)), ("PERSIST", key)]
+        source.execute_pipeline([("MULTI",), *commands, ("EXEC",)])
+    time.sleep(MAX_SHORT_LIFETIME_S)
+
+
+def wait_until_replicated(source, migration):
+    def is_replicated():
+        assert migration.process.poll() is None, migration.read_log()
+        return source.execute("WAIT", 2, 100) == 2
+
+    wait_until(is_replicated, "the replica and the import have every write")
+
+
+def stop_import_at_resumable_checkpoint(source, migration):
+    """An import reloads if it restarts from a checkpoint with unchecked hash field deadlines."""
+    # The deletion of expired fields can require a further check.
+    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    # Each marker is in a later batch. These batches follow the last write, finish the running
+    # check, finish the check of the remaining fields, and commit the checkpoint.
+    for marker in range(4):
+        source.execute("SET", "marker", marker)
+        wait_until_replicated(source, migration)
+    migration.process.send_signal(signal.SIGSTOP)
+    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 1)
+
+
 @pytest.fixture
 def compare_with_replica(start_cluster, start_standalone, start_migration):
-    def compare(server_name, seed, history_count, **environment):
+    def compare(server_name, seed, history_count, run_writes=run_histories, **environment):
         is_redis = server_name == "redis"
         executable = NEWEST_REDIS if is_redis else REFERENCE_SERVER
         source, replica = start_standalone(executable), start_standalone(executable)
@@ -162,10 +191,10 @@ def compare_with_replica(start_cluster, start_standalone, start_migration):
         )
         migration.wait_until_following()
 
-        run_histories(source, seeds[0::3], is_redis)
+        run_writes(source, seeds[0::3], is_redis)
+        stop_import_at_resumable_checkpoint(source, migration)
         # These writes arrive after their short deadlines.
-        migration.process.send_signal(signal.SIGSTOP)
-        run_histories(source, seeds[1::3], is_redis)
+        run_writes(source, seeds[1::3], is_redis)
         assert migration.process.poll() is None, migration.read_log()
         assert "reloading" not in migration.read_log(), migration.read_log()
         migration.kill_import()
@@ -177,13 +206,8 @@ def compare_with_replica(start_cluster, start_standalone, start_migration):
         )
         assert migration.process.poll() == -signal.SIGKILL, migration.read_log()
         migration.start_import()
-        run_histories(source, seeds[2::3], is_redis)
-
-        def is_replicated():
-            assert migration.process.poll() is None, migration.read_log()
-            return source.execute("WAIT", 2, 100) == 2
-
-        wait_until(is_replicated, "the replica and the import have every write")
+        run_writes(source, seeds[2::3], is_redis)
+        wait_until_replicated(source, migration)
         expected = read_dataset(replica)
         migration.run_command("cutover", "--timeout", 60)
         # A reload would hide a difference.
@@ -211,8 +235,10 @@ def test_migration_equals_native_replica(compare_with_replica, server_name, seed
 
 @pytest.mark.soak
 def test_comparison_catches_expiry_on_the_target(compare_with_replica):
-    with pytest.raises(AssertionError, match=r"KeelKV has|\(in \w+ of key"):
-        compare_with_replica("valkey", 0, 300, KEELKV_ENABLE="bug_expire_during_migration")
+    with pytest.raises(AssertionError, match="KeelKV has None"):
+        compare_with_replica(
+            "valkey", 0, 300, persist_short_lifetimes, KEELKV_ENABLE="bug_expire_during_migration"
+        )
 
 
 @pytest.mark.soak
