@@ -153,6 +153,16 @@ def find_copy_node(cluster, shard_id, site):
     return next(node for node in nodes if node.startswith(f"data-{site}"))
 
 
+def wait_until_relaying(cluster, node):
+    """An endpoint avoids a relay for a while after it has failed."""
+
+    def count_relayed_requests():
+        return read_metrics(get_metrics_address(cluster, node))["keelkv_gateway_requests_total"]
+
+    first_count = count_relayed_requests()
+    wait_until(lambda: count_relayed_requests() > first_count, f"{node} relays a request")
+
+
 @pytest.mark.parametrize("role", ["relay", "primary", "relay and primary"])
 def test_clients_get_no_error_while_a_node_fails(wide_cluster, role):
     cluster = wide_cluster
@@ -169,8 +179,14 @@ def test_clients_get_no_error_while_a_node_fails(wide_cluster, role):
     with run_checked_clients(cluster) as wait_for_progress:
         for inject, repair in faults:
             cluster.run_cluster("failover", "--shard", shard_id, "--to", primary)
+            resent_count = read_endpoint_counter(cluster, "resent_requests")
+            if role != "primary":
+                wait_until_relaying(cluster, node)
             inject(node)
             wait_for_progress()
+            # A node that exits may have no request in flight, but a paused one receives the next.
+            if inject == cluster.pause_nodes and role != "primary":
+                assert read_endpoint_counter(cluster, "resent_requests") > resent_count
             repair(node)
             cluster.wait_until_healthy()
         cluster.run_cluster("remove-node", "--name", node)
