@@ -1,8 +1,25 @@
 #include "server/forwarding/link.h"
 
+#include <set>
+
 #include "base/codec.h"
+#include "base/logging.h"
 
 namespace keelkv::server {
+namespace {
+
+// Returns the number of the item's stream.
+inline StreamNumber read_item(ByteReader& reader, Item& item) {
+  const StreamNumber number = reader.read_varint();
+  item.type = static_cast<ItemType>(reader.read_varint());
+  item.session_index = static_cast<SessionIndex>(reader.read_varint());
+  item.sequence = reader.read_varint();
+  item.value = reader.read_varint();
+  item.payload = reader.read_string();
+  return number;
+}
+
+}  // namespace
 
 StreamNumber Link::open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver) {
   const std::string payload = encode(std::pair(request.node_name, request.site));
@@ -69,30 +86,74 @@ void Link::set_queued_bytes(std::size_t byte_count) {
   std::for_each(receivers_.begin(), first, wake_stream);
 }
 
+[[gnu::always_inline]] inline bool Link::dispatch_item(StreamNumber number, const Item& item) {
+  CacheEntry& cache_entry = get_cache_entry(number);
+  if (cache_entry.first != number) [[unlikely]] {
+    const auto entry = receivers_.find(number);
+    cache_entry = entry == receivers_.end() ? CacheEntry() : *entry;
+  }
+  // A stream that this end has closed may still have items in flight.
+  return cache_entry.second != nullptr ? cache_entry.second->handle_item(item)
+                                       : accept_stream(number, item);
+}
+
 Status Link::handle_frame(std::string_view frame) {
   for (ByteReader reader(frame); !reader.is_at_end();) {
-    const StreamNumber number = reader.read_varint();
     Item item;
-    item.type = static_cast<ItemType>(reader.read_varint());
-    item.session_index = static_cast<SessionIndex>(reader.read_varint());
-    item.sequence = reader.read_varint();
-    item.value = reader.read_varint();
-    item.payload = reader.read_string();
-    CacheEntry& cache_entry = get_cache_entry(number);
-    if (cache_entry.first != number) [[unlikely]] {
-      const auto entry = receivers_.find(number);
-      cache_entry = entry == receivers_.end() ? CacheEntry() : *entry;
-    }
-    // A stream that this end has closed may still have items in flight.
-    const bool is_valid = !reader.has_failed() &&
-                          (cache_entry.second != nullptr ? cache_entry.second->handle_item(item)
-                                                         : accept_stream(number, item));
-    if (!is_valid) {
+    const StreamNumber number = read_item(reader, item);
+    if (reader.has_failed() || !dispatch_item(number, item)) {
       return make_error(ErrorCode::kCorruption, "stream {} has an invalid item of type {}", number,
                         std::to_underlying(item.type));
     }
   }
   return {};
+}
+
+void Link::handle_local_frame(std::string_view frame) {
+  for (ByteReader reader(frame); !reader.is_at_end();) {
+    Item item;
+    const StreamNumber number = read_item(reader, item);
+    if (!dispatch_item(number, item)) [[unlikely]] {
+      log_warning("closing local stream {}, which has an invalid item of type {}", number,
+                  std::to_underlying(item.type));
+      abort_stream(number);
+    }
+  }
+}
+
+void Link::cut_frames(std::string_view items, std::size_t max_frame_bytes,
+                      absl::FunctionRef<void(std::string_view)> send_frame) {
+  if (items.size() <= max_frame_bytes) [[likely]] {
+    return send_frame(items);
+  }
+  std::set<StreamNumber> aborted_numbers;
+  std::size_t frame_begin = 0;
+  std::size_t frame_end = 0;
+  for (ByteReader reader(items); !reader.is_at_end();) {
+    Item item;
+    const StreamNumber number = read_item(reader, item);
+    const std::size_t item_end = items.size() - reader.get_remaining().size();
+    if (item_end - frame_end > max_frame_bytes) {
+      log_warning("closing stream {}, whose item of {} bytes exceeds the frame limit of {} bytes",
+                  number, item_end - frame_end, max_frame_bytes);
+      aborted_numbers.insert(number);
+    }
+    const bool is_dropped = aborted_numbers.contains(number);
+    if (is_dropped || item_end - frame_begin > max_frame_bytes) {
+      if (frame_end > frame_begin) send_frame(items.substr(frame_begin, frame_end - frame_begin));
+      frame_begin = is_dropped ? item_end : frame_end;
+    }
+    frame_end = item_end;
+  }
+  if (frame_end > frame_begin) send_frame(items.substr(frame_begin));
+  for (const StreamNumber number : aborted_numbers) abort_stream(number);
+}
+
+void Link::abort_stream(StreamNumber number) {
+  const auto entry = receivers_.find(number);
+  Receiver* const receiver = entry == receivers_.end() ? nullptr : entry->second;
+  close_stream(number);
+  if (receiver != nullptr) receiver->handle_link_close();
 }
 
 // Ignores an item that opens no stream.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <boost/container/flat_map.hpp>
 #include <functional>
@@ -88,6 +90,12 @@ class Link {
 
   // After an error, the transport must close the connection.
   Status handle_frame(std::string_view frame);
+  // Works like handle_frame() for a transport that cannot close. An invalid item ends its stream.
+  void handle_local_frame(std::string_view frame);
+  // Passes `items` to `send_frame` in frames of whole items, each of at most `max_frame_bytes`. An
+  // item that exceeds that by itself ends its stream instead.
+  void cut_frames(std::string_view items, std::size_t max_frame_bytes,
+                  absl::FunctionRef<void(std::string_view)> send_frame);
   // Ends all streams, because the connection has closed.
   void close_streams();
 
@@ -126,6 +134,10 @@ class Link {
   // Returns whether the stream had a receiver.
   bool detach_receiver(StreamNumber number);
   bool accept_stream(StreamNumber number, const Item& item);
+  // Returns false if the item violates the protocol.
+  bool dispatch_item(StreamNumber number, const Item& item);
+  // Tells both ends that the stream has ended.
+  void abort_stream(StreamNumber number);
 
   const Acceptor acceptor_;
   boost::container::flat_map<StreamNumber, Receiver*> receivers_;

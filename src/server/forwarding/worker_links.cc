@@ -74,10 +74,7 @@ class WorkerLinks::LocalLink final : public QueuedLink {
 
  private:
   void flush() override {
-    flush_items([this](std::string_view frame) {
-      const Status status = other_end_->handle_frame(frame);
-      KEELKV_CHECK(status, "{}", status.error().message);
-    });
+    flush_items([this](std::string_view frame) { other_end_->handle_local_frame(frame); });
     set_queued_bytes(0);
   }
 
@@ -101,8 +98,7 @@ class WorkerLinks::WorkerLink final : public QueuedLink {
     const bool is_sender_waiting = std::exchange(inbox_.is_sender_waiting, false);
     lock.unlock();
     if (is_sender_waiting) get_peer().post([&sender = get_other_end()] { sender.flush(); });
-    const Status status = handle_frame(received_frame_);
-    KEELKV_CHECK(status, "{}", status.error().message);
+    handle_local_frame(received_frame_);
     received_frame_.clear();
     if (received_frame_.capacity() > kMiB) received_frame_.shrink_to_fit();
   }
@@ -162,7 +158,10 @@ class WorkerLinks::NetworkLink : public QueuedLink {
   void flush() override {
     io::PeerChannel* const channel = find_channel();
     if (channel == nullptr) return;
-    flush_items([channel](std::string_view frame) { channel->send_frame(frame); });
+    flush_items([&](std::string_view items) {
+      cut_frames(items, io::kMaxFrameBytes,
+                 [channel](std::string_view frame) { channel->send_frame(frame); });
+    });
     set_queued_bytes(channel->get_queued_bytes());
     if (needs_space() || channel->get_queued_bytes() > kMaxChunkBytes) {
       channel->request_drain_notification();

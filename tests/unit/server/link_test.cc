@@ -62,6 +62,39 @@ TEST_F(LinkTest, TruncatedOrInvalidItemIsAnError) {
   EXPECT_THAT(primary.events, ElementsAre("invalid"));
 }
 
+TEST_F(LinkTest, InvalidItemOfALocalFrameEndsOnlyItsStream) {
+  const StreamNumber number = gateway_end.open_stream(kServedShardId, {}, gateway);
+  const StreamNumber other_number = gateway_end.open_stream(kServedShardId, {}, gateway);
+  gateway_end.send_item(number, {.type = ItemType::kRequests, .payload = "invalid"});
+  gateway_end.send_item(number, {.type = ItemType::kRequests, .payload = "dropped"});
+  gateway_end.send_item(other_number, {.type = ItemType::kRequests, .payload = "delivered"});
+  primary_end.handle_local_frame(gateway_end.take_frame());
+  gateway_end.handle_local_frame(primary_end.take_frame());
+  EXPECT_THAT(primary.events, ElementsAre("invalid", "link closed", "delivered"));
+  EXPECT_THAT(gateway.events, ElementsAre("stream closed"));
+}
+
+TEST_F(LinkTest, FramesEndAtItemBoundariesAndAnOversizedItemEndsOnlyItsStream) {
+  constexpr std::size_t kMaxFrameBytes = 32;
+  const StreamNumber number = gateway_end.open_stream(kServedShardId, {}, gateway);
+  const StreamNumber other_number = gateway_end.open_stream(kServedShardId, {}, gateway);
+  gateway_end.send_item(number, {.type = ItemType::kRequests, .payload = "first payload"});
+  gateway_end.send_item(other_number, {.type = ItemType::kRequests, .payload = "second payload"});
+  gateway_end.send_item(number,
+                        {.type = ItemType::kRequests, .payload = std::string(kMaxFrameBytes, 'x')});
+  gateway_end.send_item(other_number, {.type = ItemType::kRequests, .payload = "third payload"});
+  gateway_end.send_item(number, {.type = ItemType::kRequests, .payload = "dropped"});
+  gateway_end.send_item(other_number, {.type = ItemType::kRequests, .payload = "last payload"});
+  gateway_end.cut_frames(gateway_end.take_frame(), kMaxFrameBytes, [&](std::string_view frame) {
+    EXPECT_LE(frame.size(), kMaxFrameBytes);
+    EXPECT_TRUE(primary_end.handle_frame(frame));
+  });
+  ASSERT_TRUE(primary_end.handle_frame(gateway_end.take_frame()));
+  EXPECT_THAT(primary.events, ElementsAre("first payload", "second payload", "third payload",
+                                          "last payload", "stream closed"));
+  EXPECT_THAT(gateway.events, ElementsAre("link closed"));
+}
+
 TEST_F(LinkTest, LargePayloadWaitsWhileSmallOnesPass) {
   gateway_end.open_stream(kServedShardId, {}, gateway);
   gateway_end.set_queued_bytes(kMiB);
