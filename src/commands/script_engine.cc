@@ -170,6 +170,7 @@ void ScriptEngine::run_function(CommandContext& context, FunctionLibrary& librar
   sandbox_->run_protected(context.environment, kCompilationTimeout, [&](lua_State* lua) {
     library.has_initial_state = !function.captured_state.has_changed(lua);
   });
+  if (sandbox_->is_aborted()) reset_interpreter();
 }
 
 void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_t flags,

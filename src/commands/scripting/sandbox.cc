@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "commands/interruption.h"
 #include "commands/scripting/libraries.h"
 
 namespace keelkv::commands::scripting {
@@ -31,6 +30,12 @@ constexpr int kOperationRunnerIndex = 2;
 
 // Its address is the key, in a proxy's metatable, of the table behind the proxy.
 char proxied_table_key = 0;
+
+Duration read_thread_cpu_time() {
+  timespec value{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &value);
+  return std::chrono::seconds(value.tv_sec) + Duration(value.tv_nsec);
+}
 
 int raise_missing_global_error(lua_State* lua) {
   raise_error(lua, fmt::format("Script attempted to access nonexistent global variable '{}'",
@@ -121,6 +126,7 @@ std::optional<Sandbox::ScriptError> Sandbox::run_protected(
   timeout_ = timeout;
   environment_ = &environment;
   start_time_.reset();
+  start_cpu_time_.reset();
   step_count_ = traversed_bytes_ = 0;
   max_traversed_bytes_ = environment.is_inline() ? kInlineTraversedBytes : kOffloadedTraversedBytes;
   update_hook(lua_);
@@ -145,8 +151,10 @@ std::optional<Sandbox::ScriptError> Sandbox::run_protected(
                  status == LUA_ERRMEM ? "ERR not enough memory" : "ERR error in error handling"};
   }
   lua_settop(lua_, kOperationRunnerIndex);
-  if (operation_exception_ && !error)
-    std::rethrow_exception(std::exchange(operation_exception_, {}));
+  if (operation_exception_) [[unlikely]] {
+    const std::exception_ptr exception = std::exchange(operation_exception_, {});
+    if (!error) std::rethrow_exception(exception);
+  }
   return error;
 }
 
@@ -158,8 +166,13 @@ int Sandbox::run_operation(lua_State* lua) {
   }
   try {
     (*sandbox.operation_)(lua);
-  } catch (const std::exception&) {
+  } catch (const std::exception& exception) {
     sandbox.operation_exception_ = std::current_exception();
+    // The exception has skipped Lua frames, which only a Lua error removes from the call stack.
+    if (lua_Debug frame{}; lua_getstack(lua, 1, &frame) != 0) {
+      sandbox.abort_script(fmt::format("a library function has failed: {}", exception.what()));
+      sandbox.raise_if_aborted(lua);
+    }
   }
   if (sandbox.heap_bytes_ > sandbox.min_heap_bytes_ + kMaxResidualBytes &&
       !sandbox.environment_->is_inline()) {
@@ -236,17 +249,23 @@ void Sandbox::check_limits() {
   const MonotonicTime now = environment_->read_clock();
   if (!start_time_) start_time_ = now;
   const Duration duration = now - *start_time_;
-  try {
+  call_environment([&] {
     environment_->add_work(std::exchange(step_count_, 0) / kStepsPerWorkUnit);
-    if (environment_->is_inline() &&
-        duration > environment_->get_settings().max_inline_script_duration) {
+    if (environment_->is_inline() && (duration > timeout_ || exceeds_inline_duration(duration)))
       throw WorkLimitExceeded();
-    }
     if (duration > timeout_ && current_call != nullptr) environment_->handle_script_timeout();
-  } catch (const RequestInterruption&) {
-    interrupt_script();
-  }
+  });
   if (duration > timeout_) abort_script(fmt::format("it ran longer than {} ms", timeout_.count()));
+}
+
+// A preempted worker must not make a short script slow. Reading the CPU time is a system call, so
+// the first quarter of the limit counts as elapsed time.
+bool Sandbox::exceeds_inline_duration(Duration elapsed_duration) {
+  const Duration max_duration = environment_->get_settings().max_inline_script_duration;
+  if (elapsed_duration <= max_duration / 4) return false;
+  if (!start_cpu_time_) start_cpu_time_ = read_thread_cpu_time();
+  return elapsed_duration > max_duration &&
+         read_thread_cpu_time() - *start_cpu_time_ >= max_duration * 3 / 4;
 }
 
 // Calls count too while the heap has a large block, because native loops such as table.foreach()

@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "commands/environment.h"
+#include "commands/interruption.h"
 #include "commands/scripting/large_block_counter.h"
 
 namespace keelkv::commands::scripting {
@@ -64,9 +65,15 @@ class Sandbox {
   // Stops the running script with an error that it cannot catch. Afterwards the sandbox may only
   // be destroyed.
   void abort_script(std::string_view cause);
-  // Stops it in the same way, for the RequestInterruption that is being handled. run_protected()
-  // then throws that exception, and the sandbox stays usable.
-  void interrupt_script() { interruption_ = std::current_exception(); }
+  // A function that Lua calls must use the Environment only inside `action`. A RequestInterruption
+  // stops the script in the same way. run_protected() then throws it, and the sandbox stays usable.
+  void call_environment(const auto& action) {
+    try {
+      action();
+    } catch (const RequestInterruption&) {
+      interruption_ = std::current_exception();
+    }
+  }
   bool is_aborted() const { return !abort_cause_.empty() || interruption_; }
   // Raises the error of abort_script(), also if the time limit has passed.
   void raise_if_aborted(lua_State* lua);
@@ -113,6 +120,7 @@ class Sandbox {
   static int describe_error(lua_State* lua);
   bool may_grow_heap(std::size_t byte_count);
   void check_limits();
+  bool exceeds_inline_duration(Duration elapsed_duration);
   void collect_garbage();
   void update_hook(lua_State* lua) const;
 
@@ -128,6 +136,8 @@ class Sandbox {
   std::chrono::milliseconds timeout_{0};
   // It is set by the first clock read of a run, so that a short script reads no clock.
   std::optional<MonotonicTime> start_time_;
+  // The thread had used this much CPU time when a quarter of the inline duration had elapsed.
+  std::optional<Duration> start_cpu_time_;
   std::string abort_cause_;
   const absl::FunctionRef<void(lua_State*)>* operation_ = nullptr;
   std::exception_ptr operation_exception_;

@@ -9,7 +9,6 @@
 #include "base/logging.h"
 #include "commands/argument_parsing.h"
 #include "commands/command_table.h"
-#include "commands/interruption.h"
 #include "commands/scripting/compiled_code.h"
 #include "commands/scripting/libraries.h"
 #include "commands/scripting/reply_conversion.h"
@@ -70,11 +69,7 @@ bool push_command_reply(lua_State* lua) {
     return true;
   }
   std::string_view reply;
-  try {
-    reply = call.execute_request(request);
-  } catch (const RequestInterruption&) {
-    sandbox.interrupt_script();
-  }
+  sandbox.call_environment([&] { reply = call.execute_request(request); });
   if (call.is_record_too_large()) {
     sandbox.abort_script(fmt::format("its log record exceeds {} bytes",
                                      call.get_environment().get_settings().max_effects_bytes));
@@ -99,7 +94,11 @@ int check_command_permissions(lua_State* lua) {
   if (const auto error = read_request(lua, request)) raise_api_error(lua, *error);
   const CommandSpec* spec = environment.get_command_table().resolve_command(request);
   if (spec == nullptr) raise_api_error(lua, "Invalid command passed to server.acl_check_cmd()");
-  lua_pushboolean(lua, environment.check_permissions(*spec, request) ? 0 : 1);
+  Sandbox& sandbox = Sandbox::get_instance(lua);
+  bool is_allowed = false;
+  sandbox.call_environment([&] { is_allowed = !environment.check_permissions(*spec, request); });
+  if (sandbox.is_aborted()) sandbox.raise_if_aborted(lua);
+  lua_pushboolean(lua, is_allowed ? 1 : 0);
   return 1;
 }
 

@@ -18,6 +18,18 @@ class LimitedEnvironment final : public FakeEnvironment {
  public:
   using FakeEnvironment::set_remaining_work;
 
+  std::optional<std::string> check_permissions(const CommandSpec& spec,
+                                               Arguments arguments) override {
+    if (arguments.back() == "interrupting") throw WorkLimitExceeded();
+    if (arguments.back() == "failing") throw std::runtime_error("cause");
+    return FakeEnvironment::check_permissions(spec, arguments);
+  }
+  MonotonicTime read_clock() const override { return now += clock_step; }
+
+  using FakeEnvironment::set_inline;
+  mutable MonotonicTime now;
+  Duration clock_step{};
+
  private:
   void handle_work_limit(std::size_t /*unit_count*/) override { throw WorkLimitExceeded(); }
 };
@@ -112,6 +124,34 @@ TEST_F(WorkLimitTest, StoredScriptsAreLimitedAndTheirFlushCounts) {
   expect_slow_commands({{"SCRIPT", "FLUSH"}});
   execute({"SCRIPT", "FLUSH"});
   EXPECT_EQ(execute({"SCRIPT", "LOAD", "return 1"})[0], '$');
+}
+
+TEST_F(WorkLimitTest, InterruptedPermissionCheckLeavesNoInterpreterState) {
+  for (const std::string call : {"check()", "pcall(check)", "coroutine.wrap(check)()"}) {
+    const std::string source =
+        "local count = 0 local function check() redis.acl_check_cmd('GET', 'interrupting') end " +
+        call;
+    EXPECT_FALSE(try_execute({"EVAL", source, "0"}, SIZE_MAX)) << call;
+    EXPECT_EQ(execute({"EVAL", "return 7", "0"}), ":7\r\n") << call;
+  }
+}
+
+TEST_F(WorkLimitTest, ExceptionOfALibraryFunctionStopsOnlyItsScript) {
+  EXPECT_EQ(
+      execute({"EVAL", "redis.call('SET', 'k', 1) redis.acl_check_cmd('GET', 'failing')", "0"}),
+      "-ERR Script stopped and its writes undone, because a library function has failed: "
+      "cause\r\n");
+  EXPECT_EQ(execute({"EVAL", "return redis.call('EXISTS', 'k')", "0"}), ":0\r\n");
+}
+
+TEST_F(WorkLimitTest, OnlyCpuTimeMakesAnInlineScriptSlow) {
+  environment_.set_inline();
+  environment_.settings.max_inline_script_duration = 1s;
+  environment_.clock_step = 1s;
+  EXPECT_TRUE(try_execute({"EVAL", "for i = 1, 1e5 do end", "0"}, SIZE_MAX));
+  environment_.settings.max_inline_script_duration = 1ms;
+  environment_.clock_step = 100us;
+  EXPECT_FALSE(try_execute({"EVAL", "for i = 1, 1e9 do end", "0"}, SIZE_MAX));
 }
 
 TEST_F(WorkLimitTest, InterruptedJsonConversionLeaksNothing) {
