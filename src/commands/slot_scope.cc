@@ -8,6 +8,7 @@
 #include "commands/families.h"
 #include "commands/key_count.h"
 #include "commands/log_space.h"
+#include "resp/numbers.h"
 #include "resp/reply_parser.h"
 
 namespace keelkv::commands {
@@ -83,6 +84,18 @@ constexpr CommandSpec kCommands[] = {
 };
 
 }  // namespace
+
+Arguments find_client_command(const CommandSpec& spec, Arguments arguments,
+                              ClusterVersion version) {
+  if (spec.handler != execute_scoped_request<false> && spec.handler != execute_scoped_request<true>)
+    return {};
+  const Arguments command = arguments.subspan(kScopedCommandIndex);
+  const bool may_be_unmarked_copy = version < ClusterVersion::k5 && !spec.may_write();
+  const bool is_script_copy =
+      is_keyword(command[0], "script") &&
+      (may_be_unmarked_copy || resp::parse_int64(arguments[3]) == kScriptCopyValue);
+  return is_script_copy ? Arguments() : command;
+}
 
 std::string encode_scoped_request(const CommandSpec& spec, Arguments arguments,
                                   const SlotScope& scope) {

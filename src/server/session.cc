@@ -2,6 +2,8 @@
 
 #include "base/logging.h"
 #include "commands/command_error.h"
+#include "commands/interruption.h"
+#include "commands/slot_scope.h"
 #include "server/cross_shard/monitored_commands.h"
 #include "server/cross_shard/participant_commands.h"
 #include "server/request_scheduler.h"
@@ -51,8 +53,22 @@ bool Session::authenticate(std::string_view name, std::string_view password) {
 
 std::optional<std::string> Session::check_permissions(const CommandSpec& spec,
                                                       Arguments arguments) {
-  if (spec.has_flag(commands::kNoAuth)) return std::nullopt;
+  // Handshakes need no user. Nor does KEELKV AWAIT, which a worker sends and which changes nothing.
+  if (spec.has_flag(commands::kNoAuth) &&
+      (spec.handler == nullptr || spec.has_flag(commands::kBlocking))) {
+    return std::nullopt;
+  }
   if (get_user() == nullptr) return "NOAUTH Authentication required.";
+  if (commands::is_scoped_request(spec)) [[unlikely]] {
+    // The messages of a transaction across shards pass each of their commands to this function.
+    const Arguments command =
+        commands::find_client_command(spec, arguments, port_.get_topology().cluster_version);
+    const CommandSpec* const command_spec =
+        command.empty() ? nullptr : get_command_table().resolve_command(command);
+    return command_spec == nullptr || commands::is_scoped_request(*command_spec)
+               ? std::nullopt
+               : check_permissions(*command_spec, command);
+  }
   const std::optional<Denial> denial = get_user()->check_request(spec, arguments);
   if (!denial) return std::nullopt;
   port_.get_acl_log().add_denial(*denial, get_user_name(), info_.address);
@@ -152,6 +168,10 @@ std::optional<Dispatch> Session::confirm_users(const ClientRequest& request) {
   using Decision = ClientAuthorization::Decision;
   const CommandSpec& spec = *request.spec;
   const CommandQueue* const queue = find_executed_queue(spec);
+  if (((spec.flags | (queue ? queue->flags : 0)) & kNeedsConfirmation) != 0 &&
+      !may_run_slow_request()) {
+    return postpone_request();
+  }
   const Decision decision = authorization_.decide_request(
       spec, request.arguments, queue ? std::optional(queue->flags) : std::nullopt,
       last_request_time_);
@@ -235,6 +255,7 @@ bool Session::try_shed_request(const CommandSpec* spec, Arguments arguments) {
 
 void Session::delegate_request() {
   if (is_in_nested_command()) commands::throw_error("ERR Command not allowed inside a transaction");
+  if (!may_run_slow_request()) throw commands::WorkLimitExceeded();
   enter_state(kDelegated);
 }
 
@@ -278,7 +299,11 @@ void Session::append_input(std::string_view bytes) {
 }
 
 bool Session::waits_for_other_clients() const {
-  return state_.is_in(kIdle) || (is_waiting() && output_.get_gate().is_waiting_for_backlog());
+  if (!is_waiting()) return state_.is_in(kIdle);
+  // One slow request is no overload, so it counts only for a session that was already delayed.
+  const std::optional<MonotonicTime> start_time = port_.get_offloader().find_start_time();
+  return output_.get_gate().is_waiting_for_backlog() ||
+         (start_time && wait_limit_.was_delayed_before(*start_time));
 }
 
 void Session::start_large_request() {

@@ -29,6 +29,9 @@ void execute_readonly(Session& client, Arguments /*arguments*/, ReplyWriter& rep
   reply.write_ok();
 }
 
+// Stands for a handler with a bug.
+void execute_without_reply(commands::CommandContext& /*context*/) {}
+
 const commands::CommandTable& get_command_table() {
   static const commands::CommandTable table([] {
     std::vector rows{make_session_row<execute_ping>("ping", 1, 0, 0),
@@ -47,6 +50,8 @@ const commands::CommandTable& get_command_table() {
       row.flags &= ~commands::kNoAuth;
       rows.push_back(row);
     }
+    rows.push_back(commands::RowFactory{0}("noreply", 2, commands::kWrite, commands::kOneKey,
+                                           execute_without_reply, "key"));
     return rows;
   }());
   return table;

@@ -73,7 +73,7 @@ struct TestContext {
 };
 
 // It has the data commands, the transaction commands, the messages of transactions across shards,
-// MIGRATION, PING, PUBLISH and READONLY.
+// MIGRATION, PING, PUBLISH, READONLY, and NOREPLY, whose handler writes no reply.
 class TestPort final : public TestContext, public PortExecutor {
  public:
   // The bytes of `site` must outlive the port.

@@ -71,6 +71,8 @@ void HomeRequest::parse_commands(const commands::CommandContext& context) {
     require_valid_plan(header_.commands.size() == 1);
     request_ = {.spec = &resolve_command(environment, words), .arguments = words};
     if (request_.spec->has_flag(kHasToken)) {
+      if (const auto error = environment.check_permissions(*request_.spec, words))
+        throw_error("{}", *error);
       environment.use_session([&](commands::Environment& session) {
         token_ = parse_client_token(get_session(session), words);
       });

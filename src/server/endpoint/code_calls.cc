@@ -8,6 +8,7 @@ namespace keelkv::server {
 namespace {
 
 using commands::Arguments;
+using commands::kScriptCopyValue;
 
 // Element i is a slot whose shard has script i. It is empty if no shard that answers has it.
 using ScriptSlots = std::vector<std::optional<Slot>>;
@@ -22,8 +23,9 @@ SlotRanges subtract_from_all_slots(const SlotRanges& ranges) {
 
 // Asks the shard of `first_slot`, and the others only if that lacks a script. With
 // `needs_first_shard`, its failure ends the search, which would otherwise take a second timeout.
+// `scope_value` is 0 if the client's command is SCRIPT EXISTS, and otherwise kScriptCopyValue.
 void find_scripts(const SharedCall& call, Arguments shas, Slot first_slot, bool needs_first_shard,
-                  const std::function<void(const ScriptSlots&)>& finish) {
+                  std::int64_t scope_value, const std::function<void(const ScriptSlots&)>& finish) {
   std::vector<std::string_view> command{"SCRIPT", "EXISTS"};
   command.insert(command.end(), shas.begin(), shas.end());
   const auto slots = std::make_shared<ScriptSlots>(shas.size());
@@ -34,12 +36,13 @@ void find_scripts(const SharedCall& call, Arguments shas, Slot first_slot, bool 
       if (!slot && reply.elements[index].integer != 0) slot = part.scope.ranges.front().first;
     }
   };
-  call->submit_part(command, make_scope(first_slot), [=](const ShardPart& part) {
+  call->submit_part(command, make_scope(first_slot, scope_value), [=](const ShardPart& part) {
     if (!part.failure) record_scripts(part);
     if ((part.failure && needs_first_shard) ||
         std::ranges::count(*slots, std::optional<Slot>()) == 0)
       return finish(*slots);
     call->cover_slots({.command = OwnedArguments(command),
+                       .value = scope_value,
                        .continues_after_failure = true,
                        .handle_part = record_scripts,
                        .finish = [slots, finish](const Coverage&) { finish(*slots); }});
@@ -54,7 +57,8 @@ struct ScriptCopier {
     }
     if (sources.empty()) return call->finish_with_reply({});
     call->submit_part(
-        std::array<std::string_view, 3>{"SCRIPT", "SHOW", get_sha()}, make_scope(*sources.back()),
+        std::array<std::string_view, 3>{"SCRIPT", "SHOW", get_sha()},
+        make_scope(*sources.back(), kScriptCopyValue),
         [copier = *this](const ShardPart& part) mutable { copier.store_script(part); });
   }
 
@@ -62,7 +66,8 @@ struct ScriptCopier {
     if (source.failure) return finish_script(source);
     const resp::Reply text = decode_reply(source.reply);
     call->submit_part(
-        std::array<std::string_view, 3>{"SCRIPT", "LOAD", text.text}, make_scope(slot, 1),
+        std::array<std::string_view, 3>{"SCRIPT", "LOAD", text.text},
+        make_scope(slot, kScriptCopyValue),
         [copier = *this](const ShardPart& part) mutable { copier.finish_script(part); });
   }
 
@@ -96,7 +101,7 @@ void start_script_load(const SharedCall& call) {
 
 void start_script_exists(const SharedCall& call) {
   find_scripts(call, call->get_arguments().subspan(2), 0, /*needs_first_shard=*/false,
-               [call](const ScriptSlots& slots) {
+               /*scope_value=*/0, [call](const ScriptSlots& slots) {
                  call->finish_with_writer([&](resp::ReplyWriter& writer) {
                    writer.write_array_header(slots.size());
                    for (const std::optional<Slot>& slot : slots) writer.write_integer(slot ? 1 : 0);
@@ -106,7 +111,7 @@ void start_script_exists(const SharedCall& call) {
 
 void start_script_show(const SharedCall& call) {
   find_scripts(call, call->get_arguments().subspan(2), 0, /*needs_first_shard=*/false,
-               [call](const ScriptSlots& slots) {
+               kScriptCopyValue, [call](const ScriptSlots& slots) {
                  call->submit_part(call->get_arguments(), make_scope(slots.front().value_or(0)),
                                    std::bind_front(&ClusterCall::finish_with_part, call));
                });
@@ -131,7 +136,7 @@ void start_library_change(const SharedCall& call) {
 
 void copy_scripts(const SharedCall& call, Slot slot,
                   std::function<void(std::string_view)> handle_script) {
-  find_scripts(call, call->get_arguments(), slot, /*needs_first_shard=*/true,
+  find_scripts(call, call->get_arguments(), slot, /*needs_first_shard=*/true, kScriptCopyValue,
                [call, slot, handle_script = std::move(handle_script)](const ScriptSlots& slots) {
                  ScriptCopier{call, slot, handle_script, slots}.advance();
                });

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/injection.h"
+#include "base/logging.h"
 #include "server/connection/remote_channel.h"
 #include "server/cross_shard/home_messages.h"
 #include "server/endpoint/endpoint_executor.h"
@@ -30,7 +31,8 @@ bool may_write(const CommandSpec& spec, const CommandQueue* queue) {
   return ((queue != nullptr ? queue->flags : spec.flags) & kWriteFlags) != 0;
 }
 
-// Returns whether the command may leave state in its session, or may wait there for its own reason.
+// Returns whether the command may leave state in its session, or is likely to wait. Any other wait
+// undoes the attempt in the shared session.
 bool needs_own_session(const CommandSpec& spec) {
   if (spec.handler == nullptr) return !spec.has_flag(kExecutesQueue | kHasToken);
   return spec.has_flag(commands::kBlocking) ||
@@ -39,6 +41,16 @@ bool needs_own_session(const CommandSpec& spec) {
 
 Failure make_size_failure() {
   return {Outcome::kOutOfSpace, "OOM the request would exceed 'maxmemory'; nothing was executed"};
+}
+
+// Replies are matched to requests by their order, so a missing one would shift those of all later
+// clients, and their users.
+[[gnu::cold]] void write_missing_reply(Session& session) {
+  const std::string_view name = session.get_last_command()->name;
+  log_warning("command {:?} of {} has ended without a reply", name, session.describe_for_log());
+  session.get_reply().write_error(fmt::format(
+      "ERR internal error: '{}' has ended without a reply; it may or may not have been applied",
+      name));
 }
 
 Redirection make_stream_redirection(const shard::SlotOwnership& ownership, RequestTag tag,
@@ -478,8 +490,11 @@ inline void EndpointSession::append_receipt(std::string_view reply, std::string&
 void EndpointSession::finish_request(std::size_t reply_begin) {
   finish_audit(reply_begin);
   end_execution();
+  if (get_reply().get_position() == reply_begin) [[unlikely]] {
+    if (has_pending_request()) return;
+    write_missing_reply(*this);
+  }
   const std::string_view reply = get_reply().get_bytes_since(reply_begin);
-  if (reply.empty()) return;
   RelayedRequest& request = get_current_request();
   Outcome outcome = Outcome::kExecuted;
   if (std::unique_ptr<Failure> failure = get_executor().get_environment().take_failure())
@@ -664,6 +679,7 @@ void EndpointSession::apply_event(RelayedClient& client, const RelayedRequest& r
       break;
     case ClientEvent::kClose:
       session.is_closed_ = true;
+      get_port_executor().get_offloader().cancel_request(session.get_executor());
       break;
     case ClientEvent::kUnblock:
       if (!session.is_blocked() || session.get_current_request().tag != request.tag) break;

@@ -35,6 +35,7 @@ bool ClientEnvironment::must_refuse_keys() const {
 
 bool ClientEnvironment::request_blocking(commands::BlockingRequest request) {
   if (is_in_nested_command_) return false;
+  if (!session_.may_run_slow_request()) throw commands::WorkLimitExceeded();
   const BlockedCommand* const command = session_.get_executor().find_blocked_command();
   if (command != nullptr && command->has_timed_out()) {
     reply_.write_null_array();

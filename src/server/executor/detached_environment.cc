@@ -1,5 +1,7 @@
 #include "server/executor/detached_environment.h"
 
+#include <ranges>
+
 #include "server/session.h"
 
 namespace keelkv::server {
@@ -14,6 +16,8 @@ constexpr std::size_t kMaxPendingNotificationCount = 4096;
 constexpr std::size_t kWorkPerLimitCheck = 4096;
 // No unit of work is faster, so work that cannot end in time is refused before it starts.
 constexpr Duration kMinWorkUnitDuration = 5ns;
+// A request's published messages travel as one item of a link, which must fit into a frame.
+constexpr std::size_t kMaxMessageBytes = 1 * kGiB;
 
 }  // namespace
 
@@ -157,7 +161,7 @@ bool DetachedEnvironment::request_blocking(commands::BlockingRequest request) {
 std::optional<std::string> DetachedEnvironment::check_permissions(const CommandSpec& spec,
                                                                   Arguments arguments) {
   std::optional<std::string> error;
-  if (user_->check_request(spec, arguments)) {
+  if (!user_ || user_->check_request(spec, arguments)) {
     call_client(
         [&](ClientEnvironment& client) { error = client.check_permissions(spec, arguments); });
   }
@@ -174,7 +178,7 @@ std::optional<commands::ScriptDenial> DetachedEnvironment::check_script_command(
             (admits_foreign_keys() && !slots_.is_owned(slot)));
   };
   std::optional<commands::ScriptDenial> denial;
-  if (spec.has_keys() && !user_->check_request(spec, arguments) &&
+  if (spec.has_keys() && user_ && !user_->check_request(spec, arguments) &&
       std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
     notify_client([&spec](ClientEnvironment& client) {
       client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());
@@ -278,6 +282,8 @@ bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientEnvironme
 
 void DetachedEnvironment::call_client(absl::FunctionRef<void(ClientEnvironment&)> action) {
   if (!try_call_client(action)) throw RequestStopped();
+  if (message_bytes_ > kMaxMessageBytes)
+    throw RequestStopped(fmt::format("its messages exceed {} bytes", kMaxMessageBytes));
   check_limits();
 }
 
@@ -290,9 +296,12 @@ void DetachedEnvironment::run_on_client(absl::FunctionRef<void(ClientEnvironment
   is_in_client_call_ = true;
   for (Notification& notification : notifications_) notification(*client_);
   notifications_.clear();
+  const std::size_t earlier_message_count = port_.get_outbox().get_message_count();
   action(*client_);
   is_in_client_call_ = false;
   messages_ = port_.get_outbox().take_messages();
+  for (const Message& message : messages_ | std::views::drop(earlier_message_count))
+    message_bytes_ += sizeof(message) + message.channel.size() + message.payload.size();
   reply_buffer_ += client_reply.get_bytes_since(reply_begin);
   client_reply.truncate(reply_begin);
 }

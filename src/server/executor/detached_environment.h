@@ -129,6 +129,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   // The other thread uses these only while the worker waits for it.
   ClientEnvironment* client_;
   std::vector<Message> messages_;
+  std::size_t message_bytes_ = 0;  // This includes the messages of undone commands.
 
   // The worker uses these only while the other thread waits for it.
   std::optional<User> user_;

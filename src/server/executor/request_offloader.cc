@@ -43,6 +43,7 @@ class RequestOffloader::Execution {
                                                                     operation_, environment_)) {}
 
   DetachedEnvironment& get_environment() { return environment_; }
+  MonotonicTime get_start_time() const { return start_time_; }
 
   // This is the only method that runs on the other thread. It undoes the transaction there too,
   // because that can take as long as the request.
@@ -216,11 +217,21 @@ bool RequestOffloader::try_start(ShardExecutor& executor, const shard::Operation
   return true;
 }
 
+std::optional<MonotonicTime> RequestOffloader::find_start_time() const {
+  return execution_ == nullptr ? std::nullopt : std::optional(execution_->get_start_time());
+}
+
+bool RequestOffloader::is_running_for(const ShardExecutor& executor) const {
+  return execution_ != nullptr &&
+         execution_->get_environment().find_client() == &executor.get_environment();
+}
+
 void RequestOffloader::detach_client(const ShardExecutor& executor) {
-  if (execution_ != nullptr &&
-      execution_->get_environment().find_client() == &executor.get_environment()) {
-    execution_->get_environment().detach_client();
-  }
+  if (is_running_for(executor)) execution_->get_environment().detach_client();
+}
+
+void RequestOffloader::cancel_request(const ShardExecutor& executor) {
+  if (is_running_for(executor)) execution_->get_environment().cancel();
 }
 
 void RequestOffloader::cancel_if_outdated() {

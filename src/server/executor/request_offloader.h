@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "server/executor/atomic_request.h"
@@ -24,8 +25,13 @@ class RequestOffloader {
   bool try_start(ShardExecutor& executor, const shard::Operation& operation,
                  const AtomicRequest& request);
 
+  // Returns when the running request has started, if there is one.
+  std::optional<MonotonicTime> find_start_time() const;
+
   // Call this before `executor` is destroyed.
   void detach_client(const ShardExecutor& executor);
+  // Stops and undoes the running request if it is that of `executor`, whose session then waits.
+  void cancel_request(const ShardExecutor& executor);
   // Stops the running request if the shard can no longer accept its result.
   void cancel_if_outdated();
   // Stops the running request, and waits until the shard has its database again.
@@ -40,6 +46,7 @@ class RequestOffloader {
  private:
   class Execution;
 
+  bool is_running_for(const ShardExecutor& executor) const;
   void finish_execution(Duration duration);
 
   PortExecutor& port_;

@@ -76,10 +76,15 @@ class WaitLimit {
   void expire_backlog_wait() { has_backlog_wait_expired_ = true; }
   bool has_backlog_wait_expired() const { return has_backlog_wait_expired_; }
 
-  // LoadShedder calls these two. The first returns the ticks since reset(), of which its first call
+  // LoadShedder uses these. The first returns the ticks since reset(), of which its first call
   // counts as one.
   int count_queued_tick(int elapsed_count) {
     return queued_tick_count_ += queued_tick_count_ == 0 ? 1 : elapsed_count;
+  }
+  // Returns whether the requests have queued for several ticks, or the current one has waited since
+  // before `time`.
+  bool was_delayed_before(MonotonicTime time) const {
+    return queued_tick_count_ > 1 || (start_time_ && *start_time_ < time);
   }
   void mark_overdue() { is_overdue_ = true; }
   bool is_overdue() const { return is_overdue_; }

@@ -9,7 +9,6 @@
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, poll_until, run_main
 
-KNOWN_ISSUE = "script messages abort primary"
 IS_SOAK = True
 MESSAGE_COUNT = 21 if IS_CONTROL else 2100
 SCRIPT = """

@@ -19,7 +19,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "slow scripts escape overload refusals"
 IS_SOAK = True
 CONNECTION_COUNT = 64
 ITERATIONS_PER_CONNECTION = 48_000_000

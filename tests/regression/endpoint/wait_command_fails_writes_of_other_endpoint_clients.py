@@ -11,8 +11,6 @@ import time
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, SetupError, run_main
 
-KNOWN_ISSUE = "wait command fails writes of other endpoint clients"
-IS_RACE_DEPENDENT = True
 IS_SOAK = True
 PAIR_COUNT = 16
 REPLICA_DELAY_MS = 150

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_keelkv, run_main
 
-KNOWN_ISSUE = "environment overrides password option"
 IS_SOAK = True
 
 

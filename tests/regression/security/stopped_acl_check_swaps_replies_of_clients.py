@@ -19,7 +19,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "stopped acl check swaps replies of clients"
 IS_SOAK = True
 ATTEMPT_COUNT = 5
 WRITE_COUNT = 3

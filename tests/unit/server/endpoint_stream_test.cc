@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "commands/slot_scope.h"
+#include "server/cross_shard/participant_messages.h"
 #include "support/scripted_port.h"
 
 namespace keelkv::server {
@@ -159,6 +161,24 @@ class EndpointStreamTest : public testing::TestWithParam<bool> {
     return run_until_idle();
   }
 
+  // Returns the reply to `bytes`, which is an internal request.
+  std::string execute_internal_request(std::string bytes) {
+    requests_.push_back({1, {.stamp = ++last_stamp_, .flags = kIsInternalRead}, std::move(bytes)});
+    send_request(requests_.size() - 1);
+    return run_until_idle().at(0);
+  }
+  std::string execute_scoped_request(const std::vector<std::string_view>& command,
+                                     std::int64_t scope_value = 0) {
+    const commands::CommandSpec& spec = *node_.port.get_context().commands.resolve_command(command);
+    return execute_internal_request(
+        commands::encode_scoped_request(spec, command, {{{0, kSlotCount - 1}}, scope_value}));
+  }
+
+  void set_users(UserTable users) {
+    node_.port.users.set_users(std::make_shared<const UserTable>(std::move(users)));
+    node_.port.get_primary_streams().apply_users();
+  }
+
   void acknowledge_all() {
     endpoint_->stream.acknowledge_origin(0, {.end_stamp = last_stamp_ + 1});
   }
@@ -306,6 +326,15 @@ TEST_P(EndpointStreamTest, SlowRequestKeepsItsClientsOrder) {
               ElementsAre("1 :1", "1 *1\r\n:2", "1 :3", "1 :4"));
 }
 
+TEST_P(EndpointStreamTest, CloseUndoesTheSlowRequestOfItsClient) {
+  send(1, kSlowScript);
+  carry_frames();
+  ASSERT_TRUE(node_.copy.shard.is_offloaded());
+  endpoint_->stream.send_event({0, 1}, ClientEvent::kClose);
+  carry_frames();
+  EXPECT_THAT(execute({{2, {"EXISTS", "k"}}}), ElementsAre("2 :0"));
+}
+
 TEST_P(EndpointStreamTest, WaitingWriteIsReportedAndDelaysNoRead) {
   node_.copy.session->has_full_backlog = true;
   send(1, {"INCR", "k"});
@@ -393,6 +422,40 @@ TEST_P(EndpointStreamTest, RevocationAppliesToEverySession) {
   send(3, {"EXISTS", "k"}, kIsSingleRead);
   EXPECT_THAT(execute({{2, {"WATCH", "k"}}, {4, {"INCR", "k"}}}),
               testing::AllOf(SizeIs(4), testing::Each(testing::HasSubstr("-NOAUTH"))));
+}
+
+TEST_P(EndpointStreamTest, InternalRequestOfADeletedUserIsRefused) {
+  set_users({});
+  EXPECT_THAT(execute_scoped_request({"FLUSHALL"}), StartsWith("1 -NOAUTH"));
+  EXPECT_THAT(execute_scoped_request({"SCAN", "0"}), StartsWith("1 -NOAUTH"));
+  EXPECT_THAT(execute_internal_request(cross_shard::encode_read_request({}, {})),
+              StartsWith("1 -NOAUTH"));
+}
+
+TEST_P(EndpointStreamTest, ScopedCommandNeedsItsPermissionUnlessItCopiesAScript) {
+  const std::string name(kDefaultUserName);
+  set_users({{name, User::parse(name, "on +dbsize", node_.port.get_context().commands).value()}});
+  EXPECT_THAT(execute_scoped_request({"DBSIZE"}), StartsWith("1 *3"));
+  EXPECT_THAT(execute_scoped_request({"FLUSHALL"}), StartsWith("1 -NOPERM"));
+  EXPECT_THAT(execute_scoped_request({"FLUSHALL"}, commands::kScriptCopyValue),
+              StartsWith("1 -NOPERM"));
+  EXPECT_THAT(execute_scoped_request({"SCRIPT", "LOAD", "return 1"}), StartsWith("1 -NOPERM"));
+  EXPECT_THAT(execute_scoped_request({"SCRIPT", "EXISTS", "sha"}), StartsWith("1 -NOPERM"));
+  EXPECT_THAT(execute_scoped_request({"SCRIPT", "LOAD", "return 1"}, commands::kScriptCopyValue),
+              StartsWith("1 *3"));
+  // An endpoint of release 0.5 marks only SCRIPT LOAD as a copy.
+  node_.port.set_cluster_version(ClusterVersion::k4);
+  EXPECT_THAT(execute_scoped_request({"SCRIPT", "EXISTS", "sha"}), StartsWith("1 *3"));
+  EXPECT_THAT(execute_scoped_request({"SCRIPT", "LOAD", "return 1"}), StartsWith("1 -NOPERM"));
+}
+
+TEST_P(EndpointStreamTest, RequestWithoutAReplyShiftsNoOtherReply) {
+  send(1, {"NOREPLY", "k"});
+  send(2, {"INCR", "k"});
+  send(3, {"NOREPLY", "k"});
+  EXPECT_THAT(execute({{4, {"INCR", "k"}}}),
+              ElementsAre(StartsWith("1 -ERR internal error"), "2 :1",
+                          StartsWith("3 -ERR internal error"), "4 :2"));
 }
 
 TEST_P(EndpointStreamTest, OverloadRefusesAnOverdueRequestUnlessItHasAnOutcome) {
