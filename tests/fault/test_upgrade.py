@@ -1,4 +1,4 @@
-"""Tests the rolling upgrade from the release that scripts/build-previous-release builds."""
+"""Tests the rolling upgrade from the releases that scripts/build-previous-release builds."""
 
 import json
 import socket
@@ -20,12 +20,18 @@ from released_formats import compressed_values
 NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
 # A stopping node waits until such a generator has used all its slots, so it has fewer players.
 SLOT_BY_SLOT_OPTIONS = {"no_slot_map_reload": True, "players": 200}
-PREVIOUS_KEELKV = RELEASED_KEELKV["0.4.0"]
+CLUSTER_VERSIONS = {"0.4.0": 3, "0.5.0": 4}
+KEELKV_WITHOUT_ENDPOINTS = RELEASED_KEELKV["0.4.0"]
+
+
+@pytest.fixture(params=CLUSTER_VERSIONS)
+def release(request):
+    return request.param
 
 
 @pytest.fixture
-def previous_cluster(start_cluster):
-    return start_cluster(shard_count=3, executable=PREVIOUS_KEELKV)
+def previous_cluster(start_cluster, release):
+    return start_cluster(shard_count=3, executable=RELEASED_KEELKV[release])
 
 
 def restart_node(cluster, name, executable):
@@ -71,7 +77,7 @@ def test_restart_with_this_release_keeps_every_write(previous_cluster, start_loa
 
 
 @pytest.mark.prefers_memory
-def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
+def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, release, start_load):
     cluster = previous_cluster
     load = start_load(cluster, has_site_clients=True)
 
@@ -81,16 +87,16 @@ def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_
             load.wait_for_progress()
 
     restart_nodes(NODE_NAMES, KEELKV)
-    assert get_cluster_version(cluster) == 3
+    assert get_cluster_version(cluster) == CLUSTER_VERSIONS[release]
     cluster.run_cluster("snapshot")
     options = GAME_OPTIONS | SLOT_BY_SLOT_OPTIONS | {"duration": GAME_DURATION_S, "warmup": 0}
     with BenchProcess(cluster.seed_addresses, **options, report_interval=0.2) as game:
         game.wait_until_measuring()
-        restart_nodes(("log-b1", "data-b1"), PREVIOUS_KEELKV)
+        restart_nodes(("log-b1", "data-b1"), RELEASED_KEELKV[release])
         check_game_has_no_error(game.finish())
     restart_nodes(("log-b1", "data-b1"), KEELKV)
     cluster.run_cluster("finalize-upgrade")
-    assert get_cluster_version(cluster) == 4
+    assert get_cluster_version(cluster) == 5
     load.wait_for_progress()
     check_no_write_is_unknown(load.finish())
     check_game_has_no_error(load.game_report)
@@ -110,10 +116,11 @@ def test_rolling_restart_of_this_release_fails_no_write(start_cluster, start_loa
     check_game_has_no_error(load.game_report)
 
 
-def test_previous_release_loads_compressed_snapshots_until_finalization(start_cluster):
-    cluster = start_cluster(executable=PREVIOUS_KEELKV, settings={"server.compress_after": "0s"})
+def test_previous_release_loads_compressed_snapshots_until_finalization(start_cluster, release):
+    previous_keelkv = RELEASED_KEELKV[release]
+    cluster = start_cluster(executable=previous_keelkv, settings={"server.compress_after": "0s"})
     compressed_values.write_compressed_values(cluster)
-    for index, executable in enumerate([KEELKV, PREVIOUS_KEELKV, KEELKV]):
+    for index, executable in enumerate([KEELKV, previous_keelkv, KEELKV]):
         backup.write_keys(cluster, f"restart{index}")
         cluster.run_cluster("snapshot")
         cluster.stop_cluster()
@@ -123,7 +130,7 @@ def test_previous_release_loads_compressed_snapshots_until_finalization(start_cl
         compressed_values.wait_until_compressed(cluster)
 
 
-def test_rules_name_new_commands_only_after_finalization(previous_cluster):
+def test_rules_name_new_commands_only_after_finalization(previous_cluster, release):
     cluster = previous_cluster
     old_names = set(cluster.connect_to_primary().execute("COMMAND", "LIST"))
     cluster.stop_cluster()
@@ -132,7 +139,9 @@ def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     connection = cluster.connect_to_primary()
     new_names = set(connection.execute("COMMAND", "LIST")) - old_names
     edits = [("ACL", "SETUSER", "game", f"-{name.upper()}") for name in new_names]
-    edits += [("ACL", "SETUSER", "game", f) for f in ("requiretoken", "requirewatch", "nolatepops")]
+    flags = ("requiretoken", "requirewatch", "nolatepops") if release == "0.4.0" else ()
+    edits += [("ACL", "SETUSER", "game", flag) for flag in flags]
+    assert edits
     assert all("finalize-upgrade` first" in str(r) for r in connection.execute_pipeline(edits))
     assert connection.execute("ACL", "SETUSER", "game", *(f"+{name}" for name in old_names)) == "OK"
     cluster.wait_until_healthy()
@@ -140,8 +149,11 @@ def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     assert connection.execute_pipeline(edits) == ["OK"] * len(edits)
 
 
-def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_cluster, tmp_path):
+def test_finalization_needs_every_process_and_then_refuses_old_ones(
+    previous_cluster, release, tmp_path
+):
     cluster = previous_cluster
+    previous_keelkv = RELEASED_KEELKV[release]
     archive = ["--archive", tmp_path / "archive"]
 
     def get_refusal():
@@ -157,7 +169,7 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     assert "data-c1 is unreachable" in get_refusal()
     cluster.start_nodes("c")
     cluster.wait_until_healthy()
-    with backup.run_backup(cluster, archive, executable=PREVIOUS_KEELKV):
+    with backup.run_backup(cluster, archive, executable=previous_keelkv):
         backup.wait_until_archived(archive)
         assert get_refusal().endswith("before finalizing: backup")
     backup.run_backup_once(cluster, archive)
@@ -176,13 +188,14 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     # The log nodes remember the version without any data node of this release.
     cluster.reboot_nodes(*NODE_NAMES)
     arguments = ["--config", cluster.directory / "keelkv.toml", "--name", "log-a1"]
-    result = run_keelkv("log-node", *arguments, executable=PREVIOUS_KEELKV, check=False)
-    assert "has format version 6" in result.stderr
+    result = run_keelkv("log-node", *arguments, executable=previous_keelkv, check=False)
+    assert "has format version 7" in result.stderr
     cluster.start_nodes("log-a1", "log-b1", "log-c1")
-    cluster.executable = PREVIOUS_KEELKV
+    cluster.executable = previous_keelkv
     cluster.start_nodes("data-a1")
     log_path = next(cluster.directory.rglob("log-a1.log"))
-    refusal = 'node "data-a1" has protocol versions 3-5'
+    versions = {"0.4.0": "3-5", "0.5.0": "5-6"}[release]
+    refusal = f'node "data-a1" has protocol versions {versions}'
     wait_until(lambda: refusal in log_path.read_text(), "the log node refuses the data node")
 
     cluster.kill_nodes("data-a1")
@@ -197,7 +210,7 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
 # A stall of a second before the crash would let the primary confirm the time of its write.
 @pytest.mark.soak
 def test_archive_that_begins_after_an_upgrade_distrusts_earlier_takeovers(start_cluster, tmp_path):
-    cluster = start_cluster(executable=PREVIOUS_KEELKV)
+    cluster = start_cluster(executable=KEELKV_WITHOUT_ENDPOINTS)
     data_nodes = [f"data-{site}1" for site in "abc"]
     backup.write_keys(cluster, "earlier", 1)
     cluster.kill_nodes(*data_nodes)
@@ -225,7 +238,7 @@ def test_endpoint_with_tls_reports_the_unfinalized_upgrade(start_cluster, tmp_pa
     for section in ("client_tls", "peer_tls"):
         settings[f"security.{section}.certificate_file"] = certificate_file
         settings[f"security.{section}.key_file"] = key_file
-    cluster = start_cluster(executable=PREVIOUS_KEELKV, settings=settings)
+    cluster = start_cluster(executable=KEELKV_WITHOUT_ENDPOINTS, settings=settings)
     cluster.stop_cluster()
     cluster.executable = KEELKV
     cluster.start_cluster()
@@ -248,8 +261,8 @@ def test_endpoint_with_tls_reports_the_unfinalized_upgrade(start_cluster, tmp_pa
             pass
 
 
-def test_endpoints_open_when_the_upgrade_is_finalized(previous_cluster):
-    cluster = previous_cluster
+def test_endpoints_open_when_the_upgrade_is_finalized(start_cluster):
+    cluster = start_cluster(shard_count=3, executable=KEELKV_WITHOUT_ENDPOINTS)
     cluster.stop_cluster()
     cluster.executable = KEELKV
     cluster.start_cluster()

@@ -18,7 +18,7 @@ from harness import (
     wait_until,
 )
 from harness.paths import RELEASED_KEELKV
-from released_formats import compressed_values, dataset, large_values, user_tokens
+from released_formats import compressed_values, dataset, large_values, stored_outcomes, user_tokens
 
 RELEASES = sorted((REPOSITORY_ROOT / "tests" / "released_formats").glob("*.tar.xz"))
 
@@ -76,7 +76,12 @@ def check_archive_is_continued(cluster, archive):
 def test_cluster_starts_from_released_files(release_directory):
     age_s = time.time() - (release_directory / "archive" / "catalog").stat().st_mtime
     with open_cluster(release_directory) as cluster:
-        assert get_cluster_version(cluster) == 3
+        has_outcomes = release_directory.name not in stored_outcomes.RELEASES_WITHOUT_OUTCOMES
+        assert get_cluster_version(cluster) == (4 if has_outcomes else 3)
+        for stage in dataset.STAGES if has_outcomes else ():
+            stored_outcomes.check_outcome(cluster, stage)
+        # A node that cannot read its witness would say so.
+        assert "ignoring the file" not in cluster.read_process_logs(max_line_count=10_000)
         check_data(cluster, release_directory)
         dataset.check_user(cluster)
         if age_s < dataset.TOKEN_LIFETIME_S - 3600:
@@ -92,6 +97,14 @@ def test_cluster_starts_from_released_files(release_directory):
 def test_released_archive_is_restored(release_directory, cluster):
     run_keelkv("restore", "--archive", release_directory / "archive", "--address", cluster.address)
     check_data(cluster, release_directory)
+
+
+def test_released_archive_restores_its_users_and_repairs_itself(tmp_path, cluster):
+    directory = extract_release("0.5.0", tmp_path)
+    max((directory / "archive").glob("shard-0/log/*")).write_bytes(b"corrupt")
+    run_keelkv("restore", "--archive", directory / "archive", "--address", cluster.address)
+    check_data(cluster, directory)
+    dataset.check_user(cluster)
 
 
 def test_rolling_upgrade_of_an_unfinalized_cluster_is_refused(tmp_path):

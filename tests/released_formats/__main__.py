@@ -9,11 +9,12 @@ import tempfile
 from pathlib import Path
 
 from harness import SITES, LocalCluster, run_keelkv
-from released_formats import compressed_values, dataset, large_values, user_tokens
+from released_formats import compressed_values, dataset, large_values, stored_outcomes, user_tokens
 
 SETTINGS = {"log.journal_size": "4MiB", "server.compress_after": "0s"}
 STORED_PATTERNS = [
     "archive",
+    "cluster/data-*/witness-*",
     "cluster/keelkv.toml",
     "cluster/local.json",
     "cluster/log-*/journal",
@@ -31,13 +32,16 @@ def write_cluster(directory: Path) -> None:
         dataset.write_stage(cluster, "snapshot")
         compressed_values.write_compressed_values(cluster)
         user_tokens.write_user_token(cluster)
+        stored_outcomes.write_outcome(cluster, "snapshot")
         cluster.run_cluster("snapshot")
         cluster.run_cluster("reshard", "--shards", dataset.SHARD_COUNT)
         cluster.run_cluster("snapshot", "--shard", 1)
         dataset.write_stage(cluster, "segment")
+        stored_outcomes.write_outcome(cluster, "segment")
         cluster.stop_cluster()
         cluster.start_cluster()
         dataset.write_stage(cluster, "journal")
+        stored_outcomes.write_outcome(cluster, "journal")
         large_values.write_large_values(cluster)
         configuration = cluster.directory / "keelkv.toml"
         archive = directory / "archive"

@@ -11,7 +11,6 @@ Control: the key of the loading slot is the first argument.
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 from regression.support.operator_helpers import STANDALONE_ENDPOINT, SourceCluster, call_once
 
-KNOWN_ISSUE = "multi key read misses loading slot"
 IS_SOAK = True
 
 
