@@ -40,6 +40,9 @@ class EndpointLink final : private io::StreamHandler {
   // Returns a directory once.
   std::optional<Directory> take_directory() { return std::exchange(directory_, std::nullopt); }
 
+  // The link passes on no further frame.
+  void fail(const Error& error) { handle_close(error); }
+
   // These require is_established().
   const EndpointStatus& get_status() const { return *status_; }
   Connection& get_connection() { return *connection_; }

@@ -62,6 +62,11 @@ EndpointSelector::EndpointSelector(Host& host, const std::vector<io::Endpoint>& 
   }
 }
 
+bool EndpointSelector::is_opening(const Candidate& candidate, MonotonicTime now) const {
+  return candidate.link && !candidate.link->is_established() && candidate.last_error.empty() &&
+         now - candidate.link->get_start_time() < silence_timeout_;
+}
+
 bool EndpointSelector::is_responsive(const Candidate& candidate, MonotonicTime now) const {
   return is_established(candidate) && candidate.link->measure_silence(now) < silence_timeout_;
 }
@@ -107,8 +112,9 @@ void EndpointSelector::update_links(MonotonicTime now, Load load) {
 void EndpointSelector::check_link(Candidate& candidate, MonotonicTime now) {
   EndpointLink& link = *candidate.link;
   if (std::optional<Directory> directory = link.take_directory()) {
-    const Status status = accept_directory(candidate, *std::move(directory));
-    if (!status && &candidate != path_) return close_link(candidate, status.error().message, now);
+    compare_first_answer(candidate, directory->cluster_id, now);
+    if (const Status status = accept_directory(candidate, *std::move(directory)); !status)
+      link.fail(status.error());
   }
   if (!is_healthy(candidate, now)) {
     candidate.healthy_since.reset();
@@ -142,8 +148,10 @@ void EndpointSelector::select_standby_links(MonotonicTime now) {
   bool has_two_sites = false;
   for (const auto& entry : candidates_) {
     Candidate& candidate = *entry;
-    const bool is_needed =
-        healthy_count < kMinLinkCount || (!has_two_sites && candidate.site != first_site);
+    const bool is_compared = is_configured(candidate) && candidate.first_cluster_id.empty() &&
+                             now - first_answer_time_.value_or(now) < kComparisonDuration;
+    const bool is_needed = healthy_count < kMinLinkCount ||
+                           (!has_two_sites && candidate.site != first_site) || is_compared;
     if (!is_needed) {
       if (candidate.link && &candidate != path_) close_link(candidate, "", now);
       continue;
@@ -152,35 +160,94 @@ void EndpointSelector::select_standby_links(MonotonicTime now) {
       candidate.link = std::make_unique<EndpointLink>(host_, candidate.address, candidate.site,
                                                       candidate.min_round_trip_time, has_news_);
     }
-    const bool is_opening = candidate.link && !candidate.link->is_established() &&
-                            candidate.last_error.empty() && candidate.return_delay == 0s &&
-                            now - candidate.link->get_start_time() < silence_timeout_;
-    if (!is_opening && !is_healthy(candidate, now)) continue;
+    if (!(is_opening(candidate, now) && candidate.return_delay == 0s) &&
+        !is_healthy(candidate, now)) {
+      continue;
+    }
     if (healthy_count++ == 0) first_site = candidate.site;
     has_two_sites |= candidate.site != first_site;
   }
 }
 
+// --- The cluster ---
+
+bool EndpointSelector::awaits_first_answer(MonotonicTime now) const {
+  return std::ranges::any_of(candidates_, [&](const auto& candidate) {
+    return is_configured(*candidate) && is_opening(*candidate, now);
+  });
+}
+
+bool EndpointSelector::has_all_answers() const {
+  return std::ranges::none_of(candidates_, [](const auto& candidate) {
+    return is_configured(*candidate) && candidate->first_cluster_id.empty();
+  });
+}
+
+std::vector<std::string> EndpointSelector::list_cluster_ids() const {
+  std::vector<std::string> cluster_ids;
+  for (const auto& candidate : candidates_) {
+    const std::string& id = candidate->first_cluster_id;
+    if (!id.empty() && std::ranges::count(cluster_ids, id) == 0) cluster_ids.push_back(id);
+  }
+  return cluster_ids;
+}
+
+// One address alone may have been given to another cluster while the intended one was down.
+bool EndpointSelector::is_cluster_confirmed(MonotonicTime now) const {
+  const auto agrees = [this](const auto& candidate) {
+    return candidate->first_cluster_id == directory_.cluster_id;
+  };
+  return is_cluster_inherited_ || (now - first_answer_time_.value_or(now) >= kComparisonDuration &&
+                                   std::ranges::count_if(candidates_, agrees) >= 2);
+}
+
+void EndpointSelector::compare_first_answer(Candidate& candidate, const std::string& cluster_id,
+                                            MonotonicTime now) {
+  if (!is_configured(candidate) || !candidate.first_cluster_id.empty() || cluster_id.empty())
+    return;
+  if (!first_answer_time_) first_answer_time_ = now;
+  const auto other = std::ranges::find_if(
+      candidates_, [](const auto& entry) { return !entry->first_cluster_id.empty(); });
+  if (other != candidates_.end() && (*other)->first_cluster_id != cluster_id && !conflict_ &&
+      !is_cluster_confirmed(now)) {
+    conflict_ = make_error(ErrorCode::kInvalidArgument,
+                           "--address names two clusters: {} belongs to {:?}, and {} to {:?}",
+                           io::format_endpoint((*other)->address), (*other)->first_cluster_id,
+                           io::format_endpoint(candidate.address), cluster_id)
+                    .error();
+  }
+  candidate.first_cluster_id = cluster_id;
+}
+
+void EndpointSelector::inherit_cluster(const std::string& cluster_id) {
+  is_cluster_inherited_ = has_news_ = true;
+  conflict_.reset();
+  if (cluster_id == directory_.cluster_id) return;
+  directory_ = {.cluster_id = cluster_id, .kind = directory_.kind};
+  std::erase_if(candidates_, [](const auto& candidate) { return !is_configured(*candidate); });
+  for (const auto& candidate : candidates_) {
+    *candidate = {.address = candidate->address,
+                  .option_index = candidate->option_index,
+                  .first_cluster_id = candidate->first_cluster_id};
+  }
+}
+
 // --- Candidates ---
 
-// A mistake in one address must not send requests to another cluster. Only the first address may
-// lead to a new one, as after a restore, once no node of the previous one answers.
+// An address that is given to another cluster must not lead requests there.
 Status EndpointSelector::accept_directory(Candidate& candidate, Directory directory) {
   if (directory_.kind != EndpointKind::kNone && directory.kind != directory_.kind) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cluster endpoints and standalone endpoints cannot be mixed");
   }
-  const auto is_other_link = [&](const auto& other) {
-    return other.get() != &candidate && is_established(*other) && !other->node_name.empty();
-  };
-  if (!directory_.cluster_id.empty() && directory.cluster_id != directory_.cluster_id &&
-      (candidate.option_index != 0 || std::ranges::any_of(candidates_, is_other_link))) {
+  if (!directory_.cluster_id.empty() && directory.cluster_id != directory_.cluster_id) {
     return make_error(ErrorCode::kInvalidArgument, "it belongs to cluster {:?} instead of {:?}",
                       directory.cluster_id, directory_.cluster_id);
   }
   candidate.node_name = directory.node_name;
   candidate.site = directory.site;
-  if (path_ == nullptr || path_ == &candidate) directory_ = std::move(directory);
+  if (path_ == nullptr || path_ == &candidate || directory.cluster_id != directory_.cluster_id)
+    directory_ = std::move(directory);
   has_new_directory_ = true;
   return {};
 }
@@ -235,17 +302,16 @@ bool EndpointSelector::may_replace_path(const Candidate& candidate, MonotonicTim
 }
 
 std::optional<EndpointSelector::Change> EndpointSelector::plan_change(MonotonicTime now) {
+  if (conflict_) return path_ == nullptr ? std::nullopt : std::optional(Change{nullptr, kFailure});
+  const bool is_first_path = path_start_time_ == MonotonicTime();
+  if (is_first_path && awaits_first_answer(now)) return std::nullopt;
   const bool has_failed = path_ != nullptr && (!is_established(*path_) ||
                                                path_->link->measure_silence(now) >= link_timeout_);
   const bool is_silent = path_ != nullptr && !has_failed && !is_responsive(*path_, now);
   Candidate* best = nullptr;
   for (const auto& candidate : candidates_) {
     // The first path is the nearest, unless that is late.
-    if (path_start_time_ == MonotonicTime() && best == nullptr && candidate->link &&
-        !candidate->link->is_established() && candidate->last_error.empty() &&
-        now - candidate->link->get_start_time() < silence_timeout_) {
-      return std::nullopt;
-    }
+    if (is_first_path && best == nullptr && is_opening(*candidate, now)) return std::nullopt;
     if (!is_responsive(*candidate, now)) continue;
     // A standby link of a silent site has had no heartbeat that could show it.
     if (is_silent && now - candidate->link->get_input_time() > silence_timeout_ - kSuspicionDelay)

@@ -18,6 +18,8 @@ class EndpointSelector {
   // The delay doubles, up to the second value, while each return is short.
   static constexpr Duration kMinReturnDelay = 2s;
   static constexpr Duration kMaxReturnDelay = 64s;
+  // For this long after the first answer, each configured address is asked for its cluster.
+  static constexpr Duration kComparisonDuration = 5s;
 
   enum class Cause : std::uint8_t {
     kStart,
@@ -35,7 +37,8 @@ class EndpointSelector {
     std::size_t option_index = SIZE_MAX;  // This is its index in --address, unless it was learned.
     std::string node_name = {};           // These two are empty while they are unknown.
     std::string site = {};
-    bool is_listed = true;  // The last directory has it.
+    std::string first_cluster_id = {};  // The first of its directories with an ID has had this.
+    bool is_listed = true;              // The last directory has it.
     std::unique_ptr<EndpointLink> link = {};
     std::string last_error = {};
     MonotonicTime retry_time = MonotonicTime::min();
@@ -80,7 +83,22 @@ class EndpointSelector {
   // Names each configured address with its last error.
   std::string describe_errors() const;
 
+  // --- The cluster, which never changes once the router has a path ---
+
+  // Returns whether a configured address has yet to give its first answer, and is not late.
+  bool awaits_first_answer(MonotonicTime now) const;
+  // Returns whether each configured address has named a cluster.
+  bool has_all_answers() const;
+  // Returns the clusters that the configured addresses have named first, without duplicates.
+  std::vector<std::string> list_cluster_ids() const;
+  // Returns an error if two configured addresses have named different clusters before the cluster
+  // was confirmed. There is no path from then on.
+  const std::optional<Error>& get_conflict() const { return conflict_; }
+  // Confirms the cluster of the previous router, which ends a conflict. Precondition: no path.
+  void inherit_cluster(const std::string& cluster_id);
+
  private:
+  bool is_opening(const Candidate& candidate, MonotonicTime now) const;
   bool is_responsive(const Candidate& candidate, MonotonicTime now) const;
   bool is_healthy(const Candidate& candidate, MonotonicTime now) const;
   bool is_path_suspect(MonotonicTime now) const;
@@ -88,6 +106,8 @@ class EndpointSelector {
   bool may_replace_path(const Candidate& candidate, MonotonicTime now) const;
   void check_link(Candidate& candidate, MonotonicTime now);
   void close_link(Candidate& candidate, std::string_view cause, MonotonicTime now);
+  bool is_cluster_confirmed(MonotonicTime now) const;
+  void compare_first_answer(Candidate& candidate, const std::string& cluster_id, MonotonicTime now);
   Status accept_directory(Candidate& candidate, Directory directory);
   void update_candidates();
   void select_standby_links(MonotonicTime now);
@@ -103,6 +123,9 @@ class EndpointSelector {
   MonotonicTime path_start_time_;
   MonotonicTime path_health_time_;  // The path was last healthy then.
   Directory directory_;
+  std::optional<MonotonicTime> first_answer_time_;
+  bool is_cluster_inherited_ = false;
+  std::optional<Error> conflict_;
 };
 
 std::string_view get_cause_name(EndpointSelector::Cause cause);

@@ -51,6 +51,8 @@ class Router final : private EndpointLink::Receiver {
 
   // The topology that clients see names `address`. Call this before the first add_client().
   void set_advertised_address(io::Endpoint address);
+  // See EndpointSelector::inherit_cluster(). Call this before set_advertised_address().
+  void inherit_cluster(const std::string& cluster_id) { selector_.inherit_cluster(cluster_id); }
   void add_client(std::string address, ClientSession::ConnectionFactory connect);
   // Call this every kTickInterval, after reading the input.
   void tick();

@@ -1,6 +1,7 @@
 #include "router/router_process.h"
 
 #include <csignal>
+#include <set>
 
 #include "base/logging.h"
 #include "io/http_server.h"
@@ -21,6 +22,8 @@ constexpr Duration kStartTimeout = 5s;
 constexpr Duration kGracefulStopDuration = 2s;
 constexpr Duration kMaxStopDuration = 10s;
 constexpr Duration kFinalFlushDuration = 2ms;
+// No cluster has this ID.
+constexpr std::string_view kUnknownClusterId = "unknown";
 
 class RouterProcess final : private Host {
  public:
@@ -38,9 +41,12 @@ class RouterProcess final : private Host {
                                       io::StreamHandler& handler) override;
   void schedule_flush() override { flush_hook_.schedule(); }
 
+  std::string make_identity(std::string_view cluster_id) const;
   std::string get_identity() const;
+  const std::optional<Error>& get_conflict() const { return router_.get_selector().get_conflict(); }
   Status wait_for_cluster();
   Result<TakenListener> acquire_listener();
+  Result<TakenListener> take_over_listener();
   Status open_listener();
   Status open_metrics_server();
   void accept_client(io::FileDescriptor socket);
@@ -72,6 +78,7 @@ Result<int> RouterProcess::run() {
   if (!options_.program.empty()) {
     if (const Status status = wait_for_cluster(); !status)
       log_warning("{}", status.error().message);
+    if (get_conflict()) return std::unexpected(*get_conflict());
     if (stop_time_) return 0;
     KEELKV_ASSIGN_OR_RETURN(program_, ChildProgram::start(options_.program, address_));
   }
@@ -81,6 +88,7 @@ Result<int> RouterProcess::run() {
   });
   router_.send_final_acknowledgement();
   loop_.run_until([] { return false; }, read_clock() + kFinalFlushDuration);
+  if (get_conflict()) return std::unexpected(*get_conflict());
   return program_ ? *program_->poll_exit_status() : 0;
 }
 
@@ -101,16 +109,24 @@ std::unique_ptr<Connection> RouterProcess::connect(const io::Endpoint& address,
 
 // --- Listeners ---
 
+std::string RouterProcess::make_identity(std::string_view cluster_id) const {
+  return fmt::format("{}/{}", cluster_id,
+                     std::to_underlying(router_.get_selector().get_directory().kind));
+}
+
 std::string RouterProcess::get_identity() const {
-  const Directory& directory = router_.get_selector().get_directory();
-  return directory.cluster_id.empty()
-             ? ""
-             : fmt::format("{}/{}", directory.cluster_id, std::to_underlying(directory.kind));
+  const std::string& cluster_id = router_.get_selector().get_directory().cluster_id;
+  return cluster_id.empty() ? "" : make_identity(cluster_id);
 }
 
 Status RouterProcess::wait_for_cluster() {
-  loop_.run_until([this] { return !get_identity().empty() || stop_time_; },
-                  read_clock() + kStartTimeout);
+  loop_.run_until(
+      [this] {
+        return (!get_identity().empty() &&
+                !router_.get_selector().awaits_first_answer(read_clock())) ||
+               stop_time_;
+      },
+      read_clock() + kStartTimeout);
   if (!get_identity().empty()) return {};
   return make_error(ErrorCode::kUnavailable, "no endpoint is available: {}",
                     router_.get_selector().describe_errors());
@@ -123,7 +139,31 @@ Result<TakenListener> RouterProcess::acquire_listener() {
     return std::unexpected(socket.error());
   KEELKV_RETURN_IF_ERROR(wait_for_cluster());
   has_taken_over_ = true;
-  return take_listener(options_.listen_address, get_identity());
+  return take_over_listener();
+}
+
+// The previous router does not name its cluster, but accepts only that one, or any if it has none.
+Result<TakenListener> RouterProcess::take_over_listener() {
+  const MonotonicTime deadline = read_clock() + kStartTimeout;
+  const EndpointSelector& selector = router_.get_selector();
+  Result<TakenListener> sockets =
+      take_listener(options_.listen_address, make_identity(kUnknownClusterId));
+  std::set<std::string> refused_ids;
+  const auto find_untried_id = [&]() -> std::optional<std::string> {
+    for (const std::string& id : selector.list_cluster_ids()) {
+      if (!refused_ids.contains(id)) return id;
+    }
+    return std::nullopt;
+  };
+  while (!sockets && sockets.error().code == ErrorCode::kAlreadyExists) {
+    loop_.run_until([&] { return find_untried_id() || selector.has_all_answers() || stop_time_; },
+                    deadline);
+    const std::optional<std::string> id = find_untried_id();
+    if (!id) break;
+    sockets = take_listener(options_.listen_address, make_identity(*id));
+    sockets ? router_.inherit_cluster(*id) : void(refused_ids.insert(*id));
+  }
+  return sockets;
 }
 
 Status RouterProcess::open_listener() {
@@ -205,6 +245,11 @@ void RouterProcess::begin_stop() {
 }
 
 void RouterProcess::tick() {
+  // Before it has its listener, a router may still inherit a cluster.
+  if (get_conflict() && listener_) {
+    if (program_) program_->send_signal(SIGTERM);
+    begin_stop();
+  }
   if (stop_time_ && read_clock() - *stop_time_ >= kGracefulStopDuration)
     router_.stop_sessions(/*is_forced=*/true);
   if (has_taken_over_ && listener_ && !metrics_server_) std::ignore = open_metrics_server();

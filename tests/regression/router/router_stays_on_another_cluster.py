@@ -23,7 +23,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "router stays on another cluster"
 IS_SOAK = True
 FORWARDER_PORT, ROUTER_ADDRESS = 6390, "127.0.0.1:6379"
 OPTIONS = ("--workers", "1", "--set", "log.journal_size=16MiB")
@@ -88,6 +87,9 @@ def main():
                 "router",
                 "--listen",
                 ROUTER_ADDRESS,
+                # The router must have the forwarder's first answer before that changes.
+                "--silence-timeout",
+                "10s",
                 "--address",
                 ",".join([f"127.0.0.1:{FORWARDER_PORT}", *endpoints[1:]]),
             ]

@@ -112,14 +112,55 @@ TEST_F(SelectorTest, SlowEndpointIsLeft) {
 }
 
 TEST_F(SelectorTest, EndpointOfAnotherClusterIsNotUsed) {
-  for (auto& [name, endpoint] : endpoints_) {
-    if (name != "a1") endpoint.cluster_id = "other";
-  }
   start_router({"a1", "b1"});
-  EXPECT_THAT(router_->get_selector().describe_errors(), HasSubstr("belongs to cluster \"other\""));
-  crash_path();
+  for (auto& [name, endpoint] : endpoints_) endpoint.cluster_id = "other";
+  crash_all_endpoints();
+  for (auto& [name, endpoint] : endpoints_) endpoint.is_down = false;
   advance_time(1s);
+  EXPECT_THAT(router_->get_selector().describe_errors(), HasSubstr("belongs to cluster \"other\""));
   EXPECT_EQ(get_path_name(), "none");
+  EXPECT_FALSE(router_->get_selector().get_conflict());
+  endpoints_["b1"].cluster_id = "cluster";
+  advance_time(1s);
+  EXPECT_EQ(get_path_name(), "b1");
+}
+
+TEST_F(SelectorTest, AddressesOfTwoClustersGiveNoFirstPath) {
+  endpoints_["a3"].cluster_id = "other";
+  start_router({"a1", "b1", "a2", "a3"});
+  EXPECT_THAT(router_->get_selector().get_conflict().value_or(Error()).message,
+              HasSubstr("a3:1 to \"other\""));
+  EXPECT_EQ(router_->get_statistics().change_counts, RouterStatistics().change_counts);
+}
+
+TEST_F(SelectorTest, LateDisagreementWithTheOnlyAnswerEndsThePath) {
+  endpoints_["b1"] = {.site = "b", .cluster_id = "other", .is_down = true};
+  start_router({"a1", "b1"});
+  advance_time(2 * EndpointSelector::kComparisonDuration);
+  EXPECT_EQ(get_path_name(), "a1");
+  endpoints_["b1"].is_down = false;
+  advance_time(1s);
+  EXPECT_TRUE(router_->get_selector().get_conflict());
+  EXPECT_EQ(get_path_name(), "none");
+}
+
+TEST_F(SelectorTest, LateDisagreementWithTwoAnswersIsIgnored) {
+  endpoints_["b1"] = {.site = "b", .cluster_id = "other", .is_down = true};
+  start_router({"a1", "a2", "b1"});
+  advance_time(2 * EndpointSelector::kComparisonDuration);
+  endpoints_["b1"].is_down = false;
+  advance_time(1s);
+  EXPECT_FALSE(router_->get_selector().get_conflict());
+  EXPECT_EQ(get_path_name(), "a1");
+}
+
+TEST_F(SelectorTest, InheritedClusterOverridesTheFirstAddress) {
+  endpoints_["a1"].cluster_id = "other";
+  start_router({"a1", "b1"});
+  router_->inherit_cluster("cluster");
+  advance_time(1s);
+  EXPECT_FALSE(router_->get_selector().get_conflict());
+  EXPECT_EQ(get_path().cluster_id, "cluster");
 }
 
 }  // namespace
