@@ -11,6 +11,7 @@
 
 #include "base/types.h"
 #include "io/event_loop.h"
+#include "io/lingering_sockets.h"
 #include "io/socket_wait_sampler.h"
 
 namespace keelkv::io {
@@ -40,6 +41,7 @@ class Backend {
 
   char* get_receive_buffer() { return receive_buffer_.get(); }
   SocketWaitSampler& get_socket_wait_sampler() { return socket_wait_sampler_; }
+  LingeringSockets& get_lingering_sockets() { return lingering_sockets_; }
 
   // Runs the sockets' deferred callbacks and deletes retired sockets.
   void notify_sockets();
@@ -71,6 +73,7 @@ class Backend {
   std::vector<Socket*> notify_queue_;
   std::vector<Socket*> notifying_sockets_;
   std::vector<std::unique_ptr<Socket>> retired_sockets_;
+  LingeringSockets lingering_sockets_;
 };
 
 }  // namespace keelkv::io

@@ -56,7 +56,8 @@ void Socket::configure(EventLoop& loop, StreamHandler& handler, const StreamOpti
   is_urgent_ = options.is_urgent;
   sending_ = options.preamble;
   if (options.tls) tls_ = std::make_shared<TlsSession>(*options.tls, server);
-  awaits_client_hello_ = tls_ && !is_urgent_ && server == nullptr;
+  may_linger_ = !is_urgent_ && server == nullptr;
+  awaits_client_hello_ = tls_ && may_linger_;
 }
 
 void Socket::connect(const Endpoint& endpoint) {
@@ -77,6 +78,7 @@ void Socket::open(FileDescriptor descriptor) {
 }
 
 void Socket::adopt(ReleasedStream released) {
+  is_adopted_ = true;
   tls_ = std::move(released.tls);
   input_ = std::move(released.unconsumed_input);
   output_ = std::move(released.unsent_output);
@@ -111,7 +113,19 @@ void Socket::detach() {
     if (std::string alert; tls_->encrypt(output_, alert))
       send(get_descriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
   }
-  close({});
+  close_gracefully({});
+}
+
+// Before the first output, a reset can destroy nothing. An adopted socket may have had output.
+void Socket::close_gracefully(Error error) {
+  FileDescriptor descriptor;
+  if (is_open() && may_linger_ && !has_input_ended() && (total_sent_bytes_ > 0 || is_adopted_)) {
+    watcher_.reset();
+    descriptor = std::move(descriptor_);
+  }
+  close(std::move(error));
+  if (descriptor.is_valid())
+    backend_.get_lingering_sockets().add_socket(*loop_, std::move(descriptor));
 }
 
 void Socket::close(Error error) {
@@ -424,7 +438,7 @@ void Socket::notify_handler() {
     } else if (should_close_after_flush_) {
       // With unread input, close() alone would discard the bytes that MSG_MORE has held back.
       shutdown(get_descriptor(), SHUT_WR);
-      close({ErrorCode::kCancelled, "connection closed"});
+      close_gracefully({ErrorCode::kCancelled, "connection closed"});
     } else if (std::exchange(should_report_drain_, false)) {
       handler_->handle_output_drained();
     }

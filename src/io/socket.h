@@ -76,6 +76,8 @@ class Socket {
   void fail(int error_number, std::string_view operation);
 
   void close(Error error);
+  // Works like close(), but the peer can still read the output. See LingeringSockets.
+  void close_gracefully(Error error);
   void start_handshake_step(std::string_view ciphertext);
   void finish_handshake_step(Status status, std::string_view plaintext);
   void handle_decrypted(Status status, bool has_new_input);
@@ -99,6 +101,8 @@ class Socket {
   bool is_send_blocked_ = false;
   bool has_peer_closed_ = false;
   bool is_urgent_ = false;
+  bool may_linger_ = false;
+  bool is_adopted_ = false;
   bool is_sending_ = false;
   bool is_flush_scheduled_ = false;
   bool is_notification_scheduled_ = false;

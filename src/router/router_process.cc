@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "io/http_server.h"
+#include "io/lingering_sockets.h"
 #include "io/peer_handshake.h"
 #include "router/child_program.h"
 #include "router/listener_handover.h"
@@ -88,6 +89,9 @@ Result<int> RouterProcess::run() {
   });
   router_.send_final_acknowledgement();
   loop_.run_until([] { return false; }, read_clock() + kFinalFlushDuration);
+  loop_.run_until([this] { return io::LingeringSockets::get_instance(loop_).is_empty(); },
+                  std::min(read_clock() + io::LingeringSockets::kExitTimeout,
+                           stop_time_.value_or(read_clock()) + kMaxStopDuration));
   if (get_conflict()) return std::unexpected(*get_conflict());
   return program_ ? *program_->poll_exit_status() : 0;
 }

@@ -1,5 +1,6 @@
 #include "server/worker_shutdown.h"
 
+#include "io/lingering_sockets.h"
 #include "server/client_port.h"
 #include "server/endpoint/endpoint_streams.h"
 
@@ -52,6 +53,11 @@ void WorkerShutdown::advance_phase() {
       !has_sessions && worker_.get_endpoint_streams().get_sender().get_request_count() == 0;
   if (phase_ == Phase::kClosingIdle &&
       (is_idle || has_lasted(worker_.get_node().configuration.server.write_timeout))) {
+    enter_phase(Phase::kLingering, now);
+  }
+  if (phase_ == Phase::kLingering &&
+      (io::LingeringSockets::get_instance(worker_.get_loop()).is_empty() ||
+       has_lasted(io::LingeringSockets::kExitTimeout))) {
     on_finished_();
     return;
   }

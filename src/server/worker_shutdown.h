@@ -21,6 +21,7 @@ class WorkerShutdown {
     kRedirecting,    // Requests get MOVED, which unlike a closed connection has a known outcome.
     kClosingActive,  // Each connection closes together with its next reply.
     kClosingIdle,
+    kLingering,  // The closed clients may still read their last replies.
   };
 
   void advance_phase();

@@ -290,9 +290,12 @@ def test_request_that_does_not_fit_is_refused(start_cluster):
     cluster = start_cluster(settings=SETTINGS)
     with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
         with cluster.connect_to_primary() as connection:
-            with pytest.raises(ConnectionError):
+            # The node discards the rest of the request, but only until its timeout.
+            with suppress(ConnectionError):
                 connection.send_command("SET", "key", b"x" * 300 * MIB)
             assert is_out_of_memory(connection.read_reply())
+            with pytest.raises(ConnectionError):
+                connection.read_reply()
     assert not failures
     check_peak_memory(cluster, MAX_MEMORY_BYTES)
 

@@ -21,7 +21,6 @@ from regression.scenario import (
 )
 from regression.support.router_helpers import call_checked, get_endpoint
 
-KNOWN_ISSUE = "drained endpoint makes ioredis apply write twice"
 IS_SOAK = True
 
 

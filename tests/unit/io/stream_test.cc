@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/types.h"
+#include "io/lingering_sockets.h"
 #include "io/listener.h"
 #include "unit/io/loop_fixture.h"
 
@@ -119,6 +120,38 @@ TEST_F(StreamTest, CloseAfterFlushDeliversAllOutput) {
   client_.stream->close_after_flush();
   ASSERT_TRUE(run_until([&] { return server_.close_reason && client_.close_reason; }));
   EXPECT_EQ(server_.received.size(), 8 * kMiB);
+}
+
+TEST_F(StreamTest, InputAfterTheCloseOfAnAcceptedStreamCausesNoReset) {
+  const LingeringSockets& lingering = LingeringSockets::get_instance(*loop_);
+  for (const bool is_destroyed : {false, true}) {
+    std::array<int, 2> sockets{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+    FileDescriptor client(sockets[1]);
+    LineReceiver server;
+    server.stream.emplace(*loop_, FileDescriptor(sockets[0]), server);
+    server.stream->write("reply");
+    if (!is_destroyed) server.stream->close_after_flush();
+    ASSERT_TRUE(run_until([&] {
+      return is_destroyed ? server.stream->get_queued_bytes() == 0
+                          : server.close_reason.has_value();
+    }));
+    server.stream.reset();
+
+    const std::string request(64 * kKiB, 'x');
+    std::size_t sent_bytes = 0;
+    ASSERT_TRUE(run_until([&] {
+      const ssize_t result = send(client.get(), request.data(), request.size(), MSG_NOSIGNAL);
+      sent_bytes += std::max<ssize_t>(result, 0);
+      return sent_bytes >= kMiB || (result < 0 && errno != EAGAIN);
+    }));
+    EXPECT_GE(sent_bytes, kMiB);
+    std::array<char, 16> buffer{};
+    EXPECT_EQ(recv(client.get(), buffer.data(), buffer.size(), 0), 5);
+    EXPECT_EQ(recv(client.get(), buffer.data(), buffer.size(), 0), 0);
+    client.reset();
+    EXPECT_TRUE(run_until([&] { return lingering.is_empty(); }));
+  }
 }
 
 TEST_F(StreamTest, HandlerMayDestroyItsStream) {
