@@ -239,7 +239,7 @@ Status ClientSession::finish_chunk(std::string_view chunk, const ChunkEnd& end, 
   if (end.answered_count > 0) waiting_since_ = timeout_start_ = now;
   const std::string_view replies = chunk.substr(0, chunk.size() - end.update_bytes);
   const Status status =
-      end.update_bytes == 0 ? Status() : apply_update(chunk.substr(replies.size()));
+      end.update_bytes == 0 ? Status() : apply_update(chunk.substr(replies.size()), end);
   if (!client_ || replies.empty()) return status;
   std::string& output = client_->get_output();
   if (output.empty() && !path_.partial_chunk.empty()) {
@@ -278,7 +278,7 @@ void ClientSession::remove_requests(const ChunkEnd& end) {
   router_.schedule_sending(*this);
 }
 
-Status ClientSession::apply_update(std::string_view bytes) {
+Status ClientSession::apply_update(std::string_view bytes, const ChunkEnd& end) {
   KEELKV_ASSIGN_OR_RETURN(StateUpdate update, decode<StateUpdate>(bytes));
   if (update.ticket) {
     state_.ticket = *std::move(update.ticket);
@@ -286,7 +286,10 @@ Status ClientSession::apply_update(std::string_view bytes) {
   }
   if (update.clears_subscriptions) state_.subscriptions = {};
   state_.subscriptions.append(update.subscriptions);
+  // Without a stamp, the update may belong to a request that its own chunk has answered.
   if (update.resolved_request && !requests_.empty() &&
+      (update.resolved_stamp == 0 ? end.answered_count == 0
+                                  : update.resolved_stamp == get_oldest_stamp()) &&
       path_.sent_bytes >= requests_[0].byte_count) {
     waiting_since_ = router_.read_clock() - update.resolved_age;
     const std::size_t new_bytes = update.resolved_request->size();
@@ -416,7 +419,7 @@ void ClientSession::evict(std::string_view cause) {
   log_warning("disconnecting client {}: {}", address_, cause);
   if (!has_input_ended_ && input_.size() - request_bytes_ > accounted_bytes_ / 2) {
     end_input(fmt::format("OOM {}; the request was not executed", cause));
-  } else if (path_.partial_chunk.size() > accounted_bytes_ / 2) {
+  } else if (!client_ || client_->get_queued_bytes() <= accounted_bytes_ / 2) {
     // Without a reply, a stock client would resend requests that have executed.
     leave_path();
     end_input();

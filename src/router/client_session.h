@@ -111,7 +111,7 @@ class ClientSession final : private io::StreamHandler {
   bool send_input_part(Connection& link, bool may_start_requests);
   void announce_requests(Requests& frame);
   Status finish_chunk(std::string_view chunk, const ChunkEnd& end, MonotonicTime now);
-  Status apply_update(std::string_view bytes);
+  Status apply_update(std::string_view bytes, const ChunkEnd& end);
   void remove_requests(const ChunkEnd& end);
   // Follows each change of the buffers.
   void update_progress();

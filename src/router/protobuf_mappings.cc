@@ -16,7 +16,7 @@ KEELKV_MAP_STRUCT(router::Directory, RouterDirectory, cluster_id, kind, node_nam
                   write_timeout, endpoints);
 KEELKV_MAP_STRUCT(router::Replay, RouterReplay, bytes, request_count);
 KEELKV_MAP_STRUCT(router::StateUpdate, RouterStateUpdate, ticket, clears_subscriptions,
-                  subscriptions, resolved_request, resolved_age, receiver_id);
+                  subscriptions, resolved_request, resolved_age, receiver_id, resolved_stamp);
 KEELKV_MAP_STRUCT(router::SessionClosed, RouterSessionClosed, session_id, error);
 KEELKV_MAP_STRUCT(router::TicketUser, TicketUser, name, id);
 KEELKV_MAP_STRUCT(router::TicketTracking, TicketTracking, receiver_id, is_broadcast, is_opt_in,

@@ -186,10 +186,11 @@ struct StateUpdate {
   std::optional<std::string> ticket;
   bool clears_subscriptions = false;
   Replay subscriptions;
-  // This replaces the oldest unanswered request in a resend, as the IDs of an XREAD replace `$`.
+  // This replaces the request `resolved_stamp` in a resend, as the IDs of an XREAD replace `$`.
   std::optional<std::string> resolved_request;
   Duration resolved_age{};    // This much of its timeout has passed.
   SessionId receiver_id = 0;  // The REDIRECT of `ticket` names this session of the router.
+  Stamp resolved_stamp = 0;   // Release 0.5.0 leaves this 0.
 };
 
 // A session's output consists of chunks, each of which has whole replies and pushes. The router

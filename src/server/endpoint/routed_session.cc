@@ -237,8 +237,9 @@ void RoutedSession::record_answer() {
 void RoutedSession::handle_blocking(std::string_view resend_bytes) {
   if (resend_bytes.empty()) return;
   recorder_->set_resolved_request(
-      resend_bytes, connection_->get_port_executor().read_clock() -
-                        connection_->find_endpoint_channel()->get_timeout_start_time());
+      get_unanswered_stamp(), resend_bytes,
+      connection_->get_port_executor().read_clock() -
+          connection_->find_endpoint_channel()->get_timeout_start_time());
   connection_->wake();
 }
 
@@ -259,16 +260,19 @@ std::size_t RoutedSession::send_replies(shard::ReplyGate& gate) {
     return reply_bytes;
   }
   ChunkEnd end = take_answered_requests();
-  if (is_restored()) recorder_->take_update(output_.get_tail());
+  if (is_restored()) recorder_->take_update(get_unanswered_stamp(), output_.get_tail());
   end.update_bytes = output_.size() - previous_bytes - reply_bytes;
   const std::size_t chunk_bytes = std::exchange(open_chunk_bytes_, 0) + end.update_bytes;
   if (chunk_bytes > 0 || end.answered_count > 0) add_chunk(chunk_bytes, end);
   return reply_bytes;
 }
 
+Stamp RoutedSession::get_unanswered_stamp() const {
+  return connection_->find_endpoint_channel()->find_first_unanswered_stamp().value_or(UINT64_MAX);
+}
+
 ChunkEnd RoutedSession::take_answered_requests() {
-  const Stamp end_stamp =
-      connection_->find_endpoint_channel()->find_first_unanswered_stamp().value_or(UINT64_MAX);
+  const Stamp end_stamp = get_unanswered_stamp();
   ChunkEnd end;
   for (; end.answered_count < executed_requests_.size() &&
          executed_requests_[end.answered_count].stamp < end_stamp;
@@ -289,10 +293,10 @@ ChunkEnd RoutedSession::take_answered_requests() {
 void RoutedSession::add_chunk(std::size_t byte_count, const ChunkEnd& end) {
   link_.schedule_sending(*this);
   Chunk* const last = chunks_.empty() ? nullptr : &chunks_.get_tail().back();
-  const bool is_small = last != nullptr && last->end.update_bytes == 0 &&
-                        last->unsent_bytes + byte_count <= kMaxPartBytes &&
+  const bool is_small = last != nullptr && last->unsent_bytes + byte_count <= kMaxPartBytes &&
                         !(chunks_.size() == 1 && is_first_chunk_started_);
-  if (last == nullptr || (byte_count > 0 && !is_small)) {
+  // An update must precede the answer to its request, also a muted one.
+  if (last == nullptr || last->end.update_bytes > 0 || (byte_count > 0 && !is_small)) {
     chunks_.get_tail().push_back({byte_count, end});
     return;
   }
@@ -302,7 +306,7 @@ void RoutedSession::add_chunk(std::size_t byte_count, const ChunkEnd& end) {
                .flags = end.flags,
                .block_count = end.block_count + (continues_block ? last->end.block_count : 0),
                .begins_block = last->end.begins_block || end.begins_block,
-               .update_bytes = last->end.update_bytes + end.update_bytes};
+               .update_bytes = end.update_bytes};
 }
 
 void RoutedSession::send_frames() {

@@ -111,6 +111,8 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   void pass_resumed_input(std::string_view bytes);
   void grant_credit();
   bool is_exempt() const;
+  // Returns the stamp of the oldest forwarded request without a reply, or else the highest value.
+  router::Stamp get_unanswered_stamp() const;
   router::ChunkEnd take_answered_requests();
   void add_chunk(std::size_t byte_count, const router::ChunkEnd& end);
 

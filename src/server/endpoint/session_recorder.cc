@@ -166,8 +166,10 @@ Ticket SessionRecorder::make_ticket() const {
   return ticket;
 }
 
-void SessionRecorder::write_update(std::string& output) {
+void SessionRecorder::write_update(Stamp end_stamp, std::string& output) {
   is_dirty_ = false;
+  // A router of release 0.5.0 ignores the stamp, and would replace the next request.
+  if (update_.resolved_stamp < end_stamp) update_.resolved_request.reset();
   if (Ticket ticket = make_ticket();
       std::exchange(must_renew_ticket_, false) || ticket != ticket_) {
     ticket_ = std::move(ticket);

@@ -44,21 +44,23 @@ class SessionRecorder {
   void finish_request(bool has_failed);
   // Returns whether take_update() should be called although no request has executed.
   bool check_state(UnixMilliseconds now, bool has_new_users);
-  void set_resolved_request(std::string_view bytes, Duration age) {
+  void set_resolved_request(router::Stamp stamp, std::string_view bytes, Duration age) {
+    update_.resolved_stamp = stamp;
     update_.resolved_age = age;
     update_.resolved_request = bytes;
     is_dirty_ = true;
   }
   // Appends an encoded StateUpdate to `output`, if the state has changed since the last one.
-  void take_update(std::string& output) {
+  // The requests below `end_stamp` are answered.
+  void take_update(router::Stamp end_stamp, std::string& output) {
     if (is_dirty_) [[unlikely]] {
-      write_update(output);
+      write_update(end_stamp, output);
     }
   }
 
  private:
   router::Ticket make_ticket() const;
-  void write_update(std::string& output);
+  void write_update(router::Stamp end_stamp, std::string& output);
   void list_subscriptions();
 
   RouterLink& link_;

@@ -28,7 +28,6 @@ from regression.support.router_helpers import (
     get_endpoint,
 )
 
-KNOWN_ISSUE = "evicted client applies write twice"
 IS_SOAK = True
 CLIENT_PROGRAM = """
 import redis

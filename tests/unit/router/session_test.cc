@@ -100,6 +100,29 @@ TEST_F(SessionTest, ResendsTheResolvedFormOfABlockedRequest) {
   EXPECT_EQ(get_path().list_frames<OpenSession>().at(0).waiting_duration, 620ms);
 }
 
+TEST_F(SessionTest, UpdateOfAnAnsweredRequestReplacesNoOther) {
+  SessionId id = 0;
+  // Release 0.5.0 sends no stamp.
+  for (const Stamp stamp : {kFirstStamp, Stamp{0}}) {
+    add_client_with_input("XREAD BLOCK 1 STREAMS s $\r\nSET a 1\r\n");
+    const std::string update = encode(StateUpdate{
+        .resolved_request = "XREAD BLOCK 1 STREAMS s 5-1\r\n", .resolved_stamp = stamp});
+    answer(++id, "*-1\r\n" + update, {.answered_count = 1, .update_bytes = update.size()});
+  }
+  crash_path();
+  EXPECT_EQ(get_path().join_input(1), "SET a 1\r\n");
+  EXPECT_EQ(get_path().join_input(2), "SET a 1\r\n");
+}
+
+TEST_F(SessionTest, UpdateWithAStampMayFollowEarlierReplies) {
+  add_client_with_input("PING\r\nXREAD BLOCK 0 STREAMS s $\r\n");
+  const std::string update = encode(StateUpdate{
+      .resolved_request = "XREAD BLOCK 0 STREAMS s 5-1\r\n", .resolved_stamp = kFirstStamp + 1});
+  answer(1, "+PONG\r\n" + update, {.answered_count = 1, .update_bytes = update.size()});
+  crash_path();
+  EXPECT_EQ(get_path().join_input(1), "XREAD BLOCK 0 STREAMS s 5-1\r\n");
+}
+
 TEST_F(SessionTest, EachLaterPathLearnsTheHighestMessageOfEachSource) {
   for (const MessageId id : {MessageId{7, 5}, {7, 3}}) get_path().send(MessagePosition{id});
   crash_path();
@@ -269,6 +292,13 @@ TEST_F(SessionTest, MemoryLimitDisconnectsOnlyTheLargestClient) {
   EXPECT_TRUE(sender.is_closing && receiver.is_closing);
   EXPECT_FALSE(small.is_closing);
   EXPECT_EQ(router_->get_memory_bytes(), kMiB);
+}
+
+TEST_F(SessionTest, ClientThatIsEvictedWithASentRequestGetsUncertain) {
+  Peer& client = add_client_with_input(make_set_request(6 * kMiB));
+  add_client_with_input(make_set_request(4 * kMiB).substr(0, 3 * kMiB));
+  EXPECT_THAT(client.output, MatchesRegex("-UNCERTAIN .*--max-memory.*\r\n"));
+  EXPECT_TRUE(client.is_closing);
 }
 
 TEST_F(SessionTest, RequestsOfADisconnectedClientStillExecute) {
