@@ -49,6 +49,10 @@ HomeRequest::HomeRequest(const commands::CommandContext& context)
   for (std::size_t index = 0; const QueuedCommand& command : request_.block)
     add_command(*command.spec, command.arguments.get(), index++);
   request_.remotely_written_keys = remotely_written_keys_;
+  // A part with an error may lack its exports. Only the token is then read.
+  if (token_ && std::ranges::any_of(header_.parts,
+                                    [](const PreparedPart& part) { return !part.error.empty(); }))
+    home_keys_.resize(is_token_exported ? 0 : 1);
 }
 
 void HomeRequest::parse_commands(const commands::CommandContext& context) {

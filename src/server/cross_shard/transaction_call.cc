@@ -154,17 +154,26 @@ void TransactionCall::start_attempt() {
           request_, {.get_shard_index = [&](Slot slot) { return streams.get_stream_index(slot); },
                      .get_rank = [&](std::string_view key) { return get_rank(key, now); },
                      .undeclared_keys = undeclared_keys_,
-                     .needs_home = !is_optimistic || !request_.watched_keys.empty()}),
+                     .needs_home = !is_optimistic || !request_.watched_keys.empty(),
+                     .has_home_at_token = verdict_.has_value()}),
       .takes_locks = !is_optimistic,
       .has_broken_watch = has_lost_watch_ && has_lost_watch_()};
   if (!age_) age_ = attempt_.id;
   attempt_.results.resize(attempt_.plan.parts.size());
   attempt_.may_have_lock.resize(attempt_.plan.parts.size());
   attempt_.is_pending.resize(attempt_.plan.parts.size());
+  if (verdict_) return look_up_token();
   // The home must look for the token first.
   if (attempt_.has_broken_watch && !request_.token) return retry_or_fail();
   prepare_scripts();
   continue_with([this] { send_parts(); });
+}
+
+// No part is prepared. The home answers with the token's reply, or else with a part's error.
+void TransactionCall::look_up_token() {
+  for (PartResult& result : attempt_.results)
+    result = {.error = verdict_->error, .outcome = std::to_underlying(verdict_->outcome)};
+  send_execute_request();
 }
 
 void TransactionCall::prepare_scripts() {
@@ -288,6 +297,12 @@ void TransactionCall::handle_part_refusal(std::size_t index) {
       ranks_.try_emplace(result.key, HomeRank::kHot);
       break;
     case PartRefusal::kLargeKey:
+      // A token that has a size has a stored reply.
+      if (request_.token && result.key == request_.token->name &&
+          std::ranges::count(attempt_.plan.parts[index].keys, result.key) == 0) {
+        attempt_.failure = make_size_rejection("the reply of its token exceeds that");
+        break;
+      }
       handle_large_key(result.key, attempt_.plan.parts[index].work.is_forced ? HomeRank::kUnmovable
                                                                              : HomeRank::kLarge);
       break;
@@ -369,6 +384,12 @@ void TransactionCall::retry_or_fail() {
   if (!attempt_.failure && (request_.is_read_batch || read_clock() >= deadline_)) {
     attempt_.failure = make_unavailability(
         "The keys of the request have stayed locked or in a move; nothing was executed");
+  }
+  // An earlier send may have been executed, and may even have caused the refusal.
+  if (attempt_.failure && request_.token && !verdict_ &&
+      attempt_.failure->outcome != Outcome::kUnavailable) {
+    verdict_ = std::exchange(attempt_.failure, {});
+    optimistic_attempt_count_ = 0;
   }
   if (attempt_.failure) {
     attempt_.failure->discards_block =

@@ -63,6 +63,7 @@ class TransactionCall final : public ChannelCall {
   HomeRank get_rank(std::string_view key, MonotonicTime now) const;
 
   void start_attempt();
+  void look_up_token();
   void prepare_scripts();
   void send_parts();
   void send_part(std::size_t index, bool holds_no_locks);
@@ -109,6 +110,8 @@ class TransactionCall final : public ChannelCall {
   std::vector<std::string> undeclared_keys_;
   std::optional<std::string> contended_key_;  // Its part is prepared first.
   std::optional<std::string> awaited_key_;    // The next attempt waits until nothing holds this.
+  // The request ends with this, unless its token has a stored reply.
+  std::optional<Failure> verdict_;
   absl::flat_hash_map<ShardIndex, std::uint64_t> growth_bytes_;
   int optimistic_attempt_count_ = 0;  // This many may still follow.
   int undeclared_round_count_ = 0;

@@ -108,7 +108,7 @@ class Planner {
     }
     Candidate home{.slot = request_.token ? request_.token->slot : request_.default_slot};
     for (const auto& [shard_index, candidate] : candidates) {
-      if (is_better_home(candidate, home)) home = candidate;
+      if (!options_.has_home_at_token && is_better_home(candidate, home)) home = candidate;
     }
     // The replies of the parts would pass through a home, so large ones are no reason for one.
     if (!options_.needs_home && candidates.size() > 1 && home.rank != HomeRank::kHot &&

@@ -36,6 +36,7 @@ struct PlanOptions {
   // A script or a pattern has named these. They are never on the home for their own sake.
   std::span<const std::string> undeclared_keys = {};
   bool needs_home = true;
+  bool has_home_at_token = false;
 };
 
 // Takes time proportional to the size of `request`.
