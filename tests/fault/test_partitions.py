@@ -12,12 +12,8 @@ from history.recorder import Recorder
 PRIMARY_PAUSE_S = 10
 # Longer than the lease and the write timeout.
 NO_MAJORITY_S = 3
-DELIBERATE_BUGS = [
-    "bug_commit_on_one_site",
-    "bug_skip_dirty_check",
-    "bug_skip_lease_check",
-    "bug_skip_record_on_replica",
-]
+# An isolated primary then answers reads for about 3 s after the election of its successor.
+LONG_LEASE = {"log.lease_duration": "2s"}
 
 
 @pytest.mark.parametrize("read_mode", ["confirmed", "lease", "quorum"])
@@ -99,19 +95,66 @@ def test_nothing_is_acknowledged_without_log_majority(
     assert [write for write in writes if write.has_changed_state() and write.end_ns < end_ns] == []
 
 
+def start_cluster_with_bugs(start_cluster, *bugs, **options):
+    environment = {"KEELKV_ENABLE": ",".join(bugs)}
+    return start_cluster(executable=KEELKV_INSTRUMENTED, environment=environment, **options)
+
+
 @pytest.mark.soak
-@pytest.mark.parametrize("bug", [*DELIBERATE_BUGS, ""])
+@pytest.mark.prefers_memory
+@pytest.mark.parametrize(
+    "bug", ["bug_commit_on_one_site", "bug_skip_dirty_check", "bug_skip_lease_check", ""]
+)
+def test_checker_catches_bug_of_isolated_primary(start_cluster, bug):
+    cluster = start_cluster_with_bugs(start_cluster, bug, settings=LONG_LEASE)
+    recorder = Recorder(cluster.seed_addresses, client_count=1)
+    recorder.start()
+
+    def execute(primary, name, action):
+        operation = recorder.send_request(primary["address"], name, action)
+        wait_until(lambda: operation.end_ns, f"{operation} is answered")
+        return operation
+
+    try:
+        isolated = cluster.wait_for_primary()
+        cluster.isolate_site(cluster.get_site(isolated["node"]))
+        # The write that executes second returns the uncommitted value of the first.
+        lost_writes = [
+            recorder.send_request(isolated["address"], "lost", Action.PUT_IF_ABSENT)
+            for _ in range(2)
+        ]
+        wait_until(lambda: all(write.end_ns for write in lost_writes), "both writes are answered")
+        successor = cluster.wait_for_primary(other_than=isolated["node"])
+        assert execute(successor, "lost", Action.READ).outcome == Outcome.OK
+        new_write = execute(successor, "new", Action.WRITE)
+        assert new_write.outcome == Outcome.OK
+        execute(isolated, "new", Action.READ)
+    finally:
+        recorder.abort()
+    violating_keys = {violation.key for violation in check_history(recorder.operations)}
+    if bug:
+        write = new_write if bug == "bug_skip_lease_check" else lost_writes[0]
+        assert write.key in violating_keys
+    else:
+        assert not violating_keys
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("bug", ["bug_skip_record_on_replica", ""])
 def test_checker_catches_deliberate_bug(start_cluster, bug):
-    """Whether a bug shows depends on timing, so this is not part of `make test`."""
-    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug})
+    cluster = start_cluster_with_bugs(start_cluster, bug)
     recorder = Recorder(cluster.seed_addresses)
     recorder.start()
 
     def wait_for_writes(other_than=None):
-        address = cluster.wait_for_primary(other_than=other_than)["address"]
         counts = recorder.acknowledged_write_counts
-        expected_count = counts[address] + 1000
-        wait_until(lambda: counts[address] > expected_count, f"{address} acknowledges writes")
+        first_counts = counts.copy()
+
+        def has_primary_acknowledged_writes():
+            address = cluster.wait_for_primary(other_than=other_than)["address"]
+            return counts[address] > first_counts[address] + 1000
+
+        wait_until(has_primary_acknowledged_writes, "the primary acknowledges writes")
 
     try:
         for _ in range(3):
@@ -134,11 +177,13 @@ def test_checker_catches_deliberate_bug(start_cluster, bug):
 
 
 @pytest.mark.soak
-def test_checker_catches_replica_that_stays_stale(cluster):
-    """The replica must stay in CLUSTER SLOTS for the recorder's timeout, so this needs timing."""
+def test_checker_catches_replica_that_stays_stale(start_cluster):
+    # A digest would make the replicas rebuild their copies.
+    bugs = ("bug_skip_record_on_replica", "bug_omit_digest")
+    cluster = start_cluster_with_bugs(start_cluster, *bugs)
     recorder = Recorder(cluster.seed_addresses)
     recorder.start()
-    cluster.isolate_site(cluster.get_site(cluster.get_shard()["replicas"][0]["node"]))
-    time.sleep(0.2)
+    address = cluster.wait_for_primary()["address"]
+    wait_until(lambda: recorder.acknowledged_write_counts[address] > 1000, "the keys have values")
     with pytest.raises(TimeoutError, match="did not agree"):
         recorder.finish(timeout_s=0.3)

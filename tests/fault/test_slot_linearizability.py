@@ -10,6 +10,8 @@ from history.slot_checker import SlotChecker
 
 # Clients run for this long between two rounds of faults.
 HEALTHY_DURATION_S = 1
+BUG_RUN_DURATION_S = 10
+MAX_BUG_RUN_COUNT = 30
 SOAK_SEEDS = [*range(1, 14), SLOW_GROUP_SEED]
 
 
@@ -37,10 +39,14 @@ def test_random_faults(start_cluster, record_property, seed, round_count, has_si
 @pytest.mark.soak
 @pytest.mark.parametrize("bug", ["bug_read_version_before_group", "bug_keep_expired_data_in_fork"])
 def test_checker_catches_deliberate_bug(start_cluster, bug):
-    cluster = start_cluster(
-        shard_count=3, site_delay_ms=3, **make_threshold_options(SLOW_GROUP_SEED, bug)
-    )
-    with SlotChecker(cluster, seed=1) as checker:
-        time.sleep(30)
-        with pytest.raises(AssertionError, match="no order of the operations"):
-            checker.finish()
+    """Only a rare order of random operations shows the bug, so the load runs until the report."""
+    with pytest.raises(AssertionError, match="no order of the operations"):
+        for seed in range(1, MAX_BUG_RUN_COUNT + 1):
+            # The checker needs keys that no earlier run has written.
+            cluster = start_cluster(
+                shard_count=3, site_delay_ms=3, **make_threshold_options(SLOW_GROUP_SEED, bug)
+            )
+            with SlotChecker(cluster, seed) as checker:
+                time.sleep(BUG_RUN_DURATION_S)
+                checker.finish()
+            cluster.close()

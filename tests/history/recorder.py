@@ -24,13 +24,15 @@ from collections import Counter, deque
 from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 from harness.cluster_client import compute_slot
 from harness.resp import ReplyError
 from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnection, connection_ids
 from history.operations import READ_ACTIONS, STORE_ACTIONS, Action, Operation, Outcome
 from history.registers import DEFAULT_TYPE_NAMES, EXPIRY_MS, REGISTER_TYPES, Command, Request
+
+T = TypeVar("T")
 
 # The errors that docs/developers/clients.md allows. Any other, even ASK or TRYAGAIN, is a
 # violation.
@@ -180,8 +182,24 @@ class Recorder:
             self._thread.join()
             self._loop.close()
 
-    def _run_on_loop(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+    def send_request(self, address: str, name: str, action: Action) -> Operation:
+        """Sends `action` for the string register `name`, which no client uses, on a new
+        connection. The reply completes the returned operation.
+        """
+        key = f"{self._key_prefix}:{name}"
+
+        async def send() -> Operation:
+            connection = await self._create_pool().get_connection(address)
+            if not connection:
+                raise ConnectionError(f"cannot connect to {address}")
+            operation_index = len(self.operations)
+            self._send_request(connection, Register(key, "string", compute_slot(key)), action)
+            return self.operations[operation_index]
+
+        return self._run_on_loop(send())
+
+    def _run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks.append(asyncio.create_task(coroutine))
@@ -238,13 +256,15 @@ class Recorder:
     def _send_request(
         self, connection: PipelinedConnection, register: Register, action: Action | None
     ) -> "asyncio.Future[Operation]":
-        """Sends a read of kind `action`, or any write if it is None, and records the operation."""
+        """Sends a request of kind `action`, or any write if it is None, and records it."""
         value = next(self._values)
         requests = REGISTER_TYPES[register.type_name](register.key, value)
-        is_read = action is not None
-        request = random.choice(
-            [item for item in requests if (item.action == Action.READ) == is_read]
-        )
+        if action is None:
+            requests = [item for item in requests if item.action != Action.READ]
+        else:
+            request_action = Action.READ if action in READ_ACTIONS else action
+            requests = [item for item in requests if item.action == request_action]
+        request = random.choice(requests)
         operation = Operation(
             key=register.key,
             action=action or request.action,
