@@ -18,7 +18,6 @@ from regression.scenario import (
     wait_until,
 )
 
-IS_SOAK = True
 SCRIPT = "redis.call('SET', KEYS[1], 'written') for index = 1, 2e9 do end return 1"
 
 

@@ -19,7 +19,6 @@ from regression.scenario import (
     run_main,
 )
 
-IS_SOAK = True
 CONNECTION_COUNT = 64
 ITERATIONS_PER_CONNECTION = 48_000_000
 ITERATIONS_PER_SCRIPT = 50_000 if IS_CONTROL else 2_000_000

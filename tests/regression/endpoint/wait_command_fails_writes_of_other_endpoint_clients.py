@@ -11,7 +11,6 @@ import time
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, SetupError, run_main
 
-IS_SOAK = True
 PAIR_COUNT = 16
 REPLICA_DELAY_MS = 150
 SEND_INTERVAL_S = 0.01

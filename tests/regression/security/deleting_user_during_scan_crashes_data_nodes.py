@@ -11,7 +11,6 @@
 from regression.scenario import IS_CONTROL, Cluster, Connection, poll_until, run_main
 from regression.support.revocation_helpers import fill_keyspace, run_command_across_deletion
 
-IS_SOAK = True
 KEY_COUNT = 150_000
 
 

@@ -12,8 +12,6 @@ from pathlib import Path
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_keelkv, run_main
 
-IS_SOAK = True
-
 
 def main():
     with Cluster(1) as cluster, tempfile.TemporaryDirectory() as directory:

@@ -19,7 +19,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-IS_SOAK = True
 ATTEMPT_COUNT = 5
 WRITE_COUNT = 3
 
