@@ -226,13 +226,30 @@ def test_noloop_permissions_and_limits(cluster):
             client.take_invalidations_until(ALL_KEYS)
 
 
+@pytest.mark.prefers_memory
 @pytest.mark.parametrize(
     "bug", ["", pytest.param("bug_invalidate_before_commit", marks=pytest.mark.soak)]
 )
 def test_uncommitted_write_invalidates_nothing(start_cluster, bug):
     cluster = start_cluster(
-        executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug}, site_delay_ms=25
+        executable=KEELKV_INSTRUMENTED,
+        environment={"KEELKV_ENABLE": bug},
+        settings={"log.lease_duration": "5s", "server.write_timeout": "20s"},
     )
+    address = cluster.wait_for_primary()["address"]
+    with Connection(address) as writer, TrackingClient(address, "BCAST") as client:
+        cluster.pause_nodes("log-b1", "log-c1")
+        writer.send_command("INCR", "a")
+        wait_until(lambda: "cmdstat_incr" in client.execute("INFO", "commandstats"), "INCR runs")
+        client.execute("PING")
+        assert ("a" in client.invalidations) == bool(bug)
+        cluster.resume_nodes("log-b1", "log-c1")
+        assert writer.read_reply() == 1
+        client.take_invalidations_until("a")
+
+
+def test_invalidation_takes_as_long_as_the_commit(start_cluster):
+    cluster = start_cluster(site_delay_ms=25)
     address = cluster.wait_for_primary()["address"]
     with Connection(address) as writer, TrackingClient(address, "BCAST") as client:
         delays = []
@@ -244,7 +261,7 @@ def test_uncommitted_write_invalidates_nothing(start_cluster, bug):
             delays.append(time.monotonic() - start_time)
             writer.read_reply()
     # A commit takes a round trip between two sites.
-    assert (min(delays) < 0.05) == bool(bug)
+    assert min(delays) >= 0.05
 
 
 @pytest.mark.parametrize(
