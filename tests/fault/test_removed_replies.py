@@ -159,7 +159,8 @@ def test_pops_wait_for_space_and_survive_a_crash(start_cluster):
 
 @pytest.mark.parametrize("kind", ["cluster", "site"])
 def test_reply_above_the_record_limit_is_refused_unexecuted(start_cluster, kind):
-    cluster = start_cluster_with_remote_primary(start_cluster)
+    # The script copies 70 MB, which can exceed the default script_timeout on a loaded machine.
+    cluster = start_cluster_with_remote_primary(start_cluster, **{"server.script_timeout": "20s"})
     with Connection(get_address(cluster, kind), 60) as connection:
         elements = push_elements(connection, 7000, 10_000)
         pop = ("LPOP", "queue", len(elements))

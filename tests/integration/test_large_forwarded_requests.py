@@ -14,6 +14,8 @@ def start_small_cluster(start_cluster, max_memory_mib):
     cluster = start_cluster(
         settings={"data_nodes.max_memory": f"{max_memory_mib}MiB", "server.write_timeout": "20s"},
         up_arguments=["--routers", "cluster"],
+        # A change of the endpoint would resend a large request while its first copy is buffered.
+        environment={"KEELKV_ROUTER_SILENCE_TIMEOUT": "1h"},
     )
     cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
     return cluster
