@@ -31,10 +31,10 @@ A reply beside over 65 MiB of effects was not even kept in the primary's memory.
 
 A write with a reply of up to 256 bytes pays three comparisons more. This was not measured. A large pop through a site address now logs its element a second time.
 
-## What remains
+## What remained
 
-The reply is safe on the primary, but the node that holds the client's socket must buffer it whole. If that node has no memory, it disconnects the client, and the element is lost (`memory/full_endpoint_node_loses_popped_element`).
-The primary checks only the nodes that have a copy of its shard.
+The reply was safe on the primary, but the node that holds the client's socket must buffer it whole. If that node had no memory, it disconnected the client, and the element was lost.
+[A later change](full-node-discards-pop.md) fixed that, after these attempts had failed.
 
 | Attempt | Result |
 |---|---|

@@ -84,10 +84,10 @@ bool BufferAccount::is_slow(MonotonicTime last_request_time, MonotonicTime now) 
 }
 
 bool BufferAccount::check_stall(Progress progress, MonotonicTime last_request_time,
-                                MonotonicTime now) {
+                                MonotonicTime now, Duration timeout) {
   if (std::exchange(last_progress_, progress) != progress) last_progress_time_ = now;
   return std::max({last_progress_time_, client_wait_start_time_, last_request_time}) <=
-         now - kStallTimeoutAtLimit;
+         now - timeout;
 }
 
 }  // namespace keelkv::server

@@ -82,9 +82,9 @@ class BufferAccount {
   void record_client_wait(bool is_waiting, MonotonicTime now);
   // Returns whether the wait for the client has lasted for kPreemptionTimeout.
   bool is_slow(MonotonicTime last_request_time, MonotonicTime now) const;
-  // Returns whether `progress` has been constant for kStallTimeoutAtLimit, as far as earlier calls
-  // have seen.
-  bool check_stall(Progress progress, MonotonicTime last_request_time, MonotonicTime now);
+  // Returns whether `progress` has been constant for `timeout`, as far as earlier calls have seen.
+  bool check_stall(Progress progress, MonotonicTime last_request_time, MonotonicTime now,
+                   Duration timeout);
 
  private:
   // Returns false if the buffers exceed the limit.

@@ -291,6 +291,7 @@ void ClientPort::tick(MonotonicTime now) {
     update_endpoint();
   }
   get_gateway().set_overloaded(worker_.get_scheduler().is_overloaded());
+  get_gateway().report_reply_limit();
   // The LoadShedder sees a waiting request only when it is woken.
   get_gateway().wake_room_waiters();
   for (const control::SiteView& view : get_topology().site_views) {
@@ -352,14 +353,18 @@ void ClientPort::evict_slow_sessions(MonotonicTime now, std::uint64_t needed_byt
   std::multimap<std::pair<bool, std::size_t>, Session*, std::greater<>> candidates;
   for (const auto& [id, session] : get_sessions()) {
     if (session->get_reserved_bytes() == 0) continue;
-    const bool is_stalled = session->check_stall(now);
-    if (session->is_slow(now) && (is_stalled || is_urgent)) {
+    const bool is_protected = session->holds_removed_data();
+    const bool is_stalled =
+        session->check_stall(now, is_protected ? ClientConnection::kOutputStallTimeout
+                                               : BufferAccount::kStallTimeoutAtLimit);
+    if (session->is_slow(now) && (is_stalled || (is_urgent && !is_protected))) {
       candidates.emplace(std::pair(is_stalled, session->get_reserved_bytes()), session);
     }
   }
   for (const auto& [rank, session] : candidates) {
     if (missing_bytes <= 0) break;
     missing_bytes -= static_cast<std::int64_t>(session->get_reserved_bytes());
+    session->get_executor().get_reply_guard().abandon_replies();
     session->abort_at_limit(fmt::format("its {} buffered bytes {}, and the node is at max_memory",
                                         session->get_reserved_bytes(),
                                         rank.first ? "do not move" : "move too slowly"));

@@ -363,7 +363,7 @@ void Session::refuse_input(std::size_t byte_count) {
 }
 
 void Session::abort_at_limit(std::string_view cause) {
-  if (is_aborted() || has_reserved_input()) return;
+  if (is_aborted() || has_reserved_input() || defers_disconnection()) return;
   log_warning("disconnecting client {} at {}: {}", id_, info_.address, cause);
   ++port_.get_statistics().buffer_limit_disconnection_count;
   disconnect_at_limit();

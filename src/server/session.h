@@ -181,6 +181,14 @@ class Session : protected shard::ReplyGate::Owner {
   virtual std::size_t count_receipt_bytes(std::string_view /*reply*/) const { return 0; }
   // Returns whether that receipt can have a reply of `size` now.
   virtual ReplySpace check_reply_space(const ReplySize& /*size*/) { return ReplySpace::kAvailable; }
+  // Returns whether the other nodes that hold that reply until its delivery have memory for it.
+  virtual ReplySpace check_remote_space(std::size_t /*reply_bytes*/) {
+    return ReplySpace::kAvailable;
+  }
+  // Returns the size of the replies that a disconnection would discard.
+  virtual std::size_t count_undelivered_bytes() const { return output_.get_held_bytes(); }
+  virtual bool has_forwarded_request() const { return false; }
+  bool holds_removed_data() const { return executor_.get_reply_guard().holds_removed_data(); }
   // Returns whether the client has sent the current request before it could know that an earlier
   // write had failed. The request must then publish nothing.
   virtual bool follows_failed_write() const = 0;
@@ -251,8 +259,8 @@ class Session : protected shard::ReplyGate::Owner {
   bool is_slow(MonotonicTime now) const {
     return buffers_.is_slow(last_request_time_, now) && !is_aborted() && waits_for_client();
   }
-  bool check_stall(MonotonicTime now) {
-    return buffers_.check_stall(measure_progress(), last_request_time_, now);
+  bool check_stall(MonotonicTime now, Duration timeout) {
+    return buffers_.check_stall(measure_progress(), last_request_time_, now, timeout);
   }
   // Disconnects the client, logs `cause`, and counts the disconnection.
   void abort_at_limit(std::string_view cause);
@@ -358,6 +366,8 @@ class Session : protected shard::ReplyGate::Owner {
   virtual bool waits_for_client() const = 0;
   virtual BufferAccount::Progress measure_progress() const = 0;
   virtual void disconnect_at_limit() = 0;
+  // Returns whether that has to wait until replies with removed data have left.
+  virtual bool defers_disconnection() const { return holds_removed_data(); }
   // Returns whether a channel keeps a copy of each request that it forwards.
   virtual bool copies_requests() const { return false; }
   // Returns whether the input is a RELEASE, whose memory its lock has reserved. No limit applies.

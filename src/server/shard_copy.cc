@@ -232,6 +232,16 @@ shard::ReplayLimits ShardCopy::get_replay_limits() {
   return limits;
 }
 
+// Origins without a stream may have as much again, and a reply takes up to twice its size. The
+// tables of a node thus get at most half of its free memory, and 4% of max_memory.
+std::uint64_t ShardCopy::get_max_stored_reply_bytes() const {
+  constexpr std::uint64_t kMinBytes = 256 * kKiB;
+  const std::uint64_t node_bytes =
+      (port_.get_settings().max_memory_bytes / 100) + (port_.get_available_memory_bytes() / 8);
+  return std::max(kMinBytes,
+                  node_bytes / std::max<std::size_t>(port_.get_topology().local_copies.size(), 1));
+}
+
 void ShardCopy::handle_memory_overflow(Lsn lsn) {
   port_.get_node().control_plane->unload_copy(shard_.get_id(), lsn);
 }

@@ -77,6 +77,7 @@ class ShardCopy final : private shard::ShardHost {
   void run_task(shard::TaskLength length, store::BackgroundTask task) override;
   shard::ReplayLimits get_replay_limits() override;
   std::uint64_t get_import_headroom_bytes() const override { return import_headroom_bytes_; }
+  std::uint64_t get_max_stored_reply_bytes() const override;
   void handle_memory_overflow(Lsn lsn) override;
   void dispose_database(std::unique_ptr<store::Database> database) override;
 

@@ -1,12 +1,34 @@
 #include "shard/command_runner.h"
 
 #include "base/injection.h"
+#include "base/threshold.h"
+#include "shard/abridged_receipt.h"
 #include "shard/lock_queue.h"
 #include "shard/receipt.h"
 #include "shard/record_size.h"
 #include "store/key_expirer.h"
+#include "store/removed_elements.h"
 
 namespace keelkv::shard {
+namespace {
+
+// A larger reply is abridged while the log's disks are full. The second applies otherwise, and only
+// tests reach it, because each replica has to restore the reply.
+constexpr std::size_t kMaxUnabridgedBytesOnFullDisks = 64;
+constexpr Threshold kMaxUnabridgedBytes{"unabridged_reply_bytes", SIZE_MAX, 1, 16};
+
+// `receipt` belongs to the finished transaction with `effects`.
+void shorten_receipt(const ShardContext& context, std::string_view effects, std::string& receipt) {
+  if (context.host.get_cluster_version() < ClusterVersion::k5) return;
+  const Lsn lsn = context.session->get_last_lsn() + 1;
+  if (std::optional<std::string> abridged =
+          abridge_receipt(receipt, store::list_removed_elements(*context.database, effects, lsn))) {
+    reach_injection_point("shard_receipt_abridged");
+    receipt.assign(*abridged);
+  }
+}
+
+}  // namespace
 
 Admission CommandRunner::admit_script_command(const Operation& request) {
   if (request.slot && !context_.slots.is_owned(*request.slot)) return Admission::kSlotMoved;
@@ -101,6 +123,11 @@ bool CommandRunner::finish_command(ReplyGate& gate, const Operation& request,
         record_buffer_.reserve(kMaxReceiptBytes + reply.size() + result.effects.size());
       }
       gate.receipt_source_->write_receipt(reply, record_buffer_);
+      if (reply.size() > kMaxUnabridgedBytes.get() ||
+          (reply.size() > kMaxUnabridgedBytesOnFullDisks &&
+           context_.session->get_status().space_level != SpaceLevel::kAvailable)) [[unlikely]] {
+        shorten_receipt(context_, result.effects, record_buffer_);
+      }
     } else {
       gate.receipt_source_->write_receipt_without_reply(reply, record_buffer_);
     }

@@ -4,9 +4,11 @@
 
 #include "base/injection.h"
 #include "log/protocol/entry_time.h"
+#include "shard/abridged_receipt.h"
 #include "shard/outcome_keeper.h"
 #include "shard/record.h"
 #include "store/key_prefetcher.h"
+#include "store/removed_elements.h"
 #include "store/types/memory.h"
 
 namespace keelkv::shard {
@@ -14,6 +16,18 @@ namespace {
 
 // The database prefetches a larger entry in batches of its own.
 constexpr std::size_t kMaxPrefetchedRecordCount = 32;
+
+// Replaces the abridged receipt of `decoded`, which is the next record of `database`. The result
+// points into `storage`.
+Status expand_receipt(store::Database& database, DecodedRecord& decoded, std::string& storage) {
+  KEELKV_ASSIGN_OR_RETURN(
+      storage, restore_receipt(decoded.abridged_receipt,
+                               store::list_elements_to_remove(database, decoded.get_data())));
+  const DecodedRecord restored = decode_record(storage);
+  decoded.receipt = restored.receipt;
+  decoded.origin_receipt = restored.origin_receipt;
+  return {};
+}
 
 }  // namespace
 
@@ -67,16 +81,23 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
       if (status) status = database.apply_record(effects);
     }
   };
+  std::string restored_receipt;
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
     if (lsn < first_lsn) return;
-    const DecodedRecord decoded = decode_record(record);
+    DecodedRecord decoded = decode_record(record);
     const auto* const effects = decoded.find_body<EffectsRecord>();
     const auto* const digest = decoded.find_body<DigestRecord>();
     const auto* const group = decoded.find_body<GroupRecord>();
-    if (digest != nullptr || group != nullptr) [[unlikely]] {
+    const bool is_abridged =
+        !decoded.abridged_receipt.empty() && !reach_injection_point("bug_skip_abridged_receipt");
+    if (digest != nullptr || group != nullptr || is_abridged) [[unlikely]] {
       apply_batch();
     }
     if (!status || !slow_records.empty()) return;
+    if (is_abridged) [[unlikely]] {
+      status = expand_receipt(database, decoded, restored_receipt);
+      if (!status) return;
+    }
     next_lsn = lsn + 1;
     if (effects != nullptr || (group != nullptr && group->get_type() == RecordType::kGroupCommit)) {
       unchecked_prefix_ = decoded.digest_prefix;

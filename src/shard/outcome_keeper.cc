@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/injection.h"
-#include "base/logging.h"
 #include "base/threshold.h"
 #include "shard/kept_replies.h"
 
@@ -16,6 +15,10 @@ namespace {
 constexpr Threshold kDeletionDelayMs{"reply_deletion_delay_ms", 1000, 1, 1000};
 constexpr std::size_t kMinDeletedBytes = 64 * kKiB;
 constexpr std::size_t kMaxIdleOriginCount = 64 * kKiB;
+// While replies lack space, an origin with some expires after this many reply timeouts without a
+// stream. A write waits twice as long for that space.
+constexpr int kPressureTimeoutFactor = 10;
+constexpr Duration kPressureExpiryInterval = 1s;
 
 Status apply_to_table(OutcomeTable& table, bool is_receipt, std::string_view bytes) {
   return is_receipt ? table.apply_receipt(bytes) : table.apply_change(bytes);
@@ -78,8 +81,10 @@ void OutcomeKeeper::handle_committed_change(std::string_view record, Lsn lsn) {
     --uncommitted_import_count_;
     // The order of the hash map would make a simulation irreproducible.
     table_.visit_origins([this](const OriginEntry& entry) {
-      if (const auto found = origins_.find(entry.id); found != origins_.end())
-        apply_table_entry(found->second);
+      const auto found = origins_.find(entry.id);
+      if (found == origins_.end()) return;
+      apply_table_entry(found->second);
+      if (found->second.entry != nullptr) schedule_deletion(found->second);
     });
   } else if (std::holds_alternative<OriginExpiry>(change)) {
     is_expiry_uncommitted_ = false;
@@ -112,7 +117,7 @@ void OutcomeKeeper::end_term() {
   acknowledged_origin_ids_.clear();
   pending_large_bytes_ = omitted_reply_bytes_ = uncommitted_import_count_ = 0;
   is_expiry_uncommitted_ = false;
-  next_expiry_time_ = MonotonicTime::min();
+  last_expiry_time_ = MonotonicTime::min();
 }
 
 // --- Recorders ---
@@ -131,8 +136,9 @@ void OutcomeKeeper::remove_recorder(Origin& origin, OutcomeRecorder& recorder) {
   if (!origin.fence) origins_.erase(OriginId{origin.id});
 }
 
-void OutcomeKeeper::end_recorders(Origin& origin, std::optional<Path> path) {
+void OutcomeKeeper::end_recorders(Origin& origin, std::optional<Path> path) const {
   if (path && reach_injection_point("bug_accept_older_path")) return;
+  if (!origin.recorders.empty()) origin.idle_since = context_.now;
   std::erase_if(origin.recorders, [&](OutcomeRecorder* recorder) {
     if (path && recorder->get_path() >= *path) return false;
     recorder->end_path(path);
@@ -206,13 +212,37 @@ bool OutcomeKeeper::is_within_hard_limits(std::size_t reply_bytes) const {
     const std::size_t byte_count =
         is_large ? replies.get_large_bytes() : replies.get_size_bytes() - replies.get_large_bytes();
     class_bytes += byte_count;
-    const auto origin = origins_.find(entry.id);
-    if (origin != origins_.end() && !origin->second.recorders.empty())
-      connected_bytes += byte_count;
+    if (has_recorder(entry.id)) connected_bytes += byte_count;
   });
   const bool fits = connected_bytes + reply_bytes <= max_bytes / 16 * 13;
   return is_large ? pending_large_bytes_ == 0 && (fits || connected_bytes == 0)
                   : fits && class_bytes + reply_bytes <= max_bytes / 8 * 7;
+}
+
+bool OutcomeKeeper::has_recorder(OriginId id) const {
+  const auto origin = origins_.find(id);
+  return origin != origins_.end() && !origin->second.recorders.empty();
+}
+
+bool OutcomeKeeper::has_reply_memory() const {
+  const std::uint64_t max_bytes = context_.host.get_max_stored_reply_bytes();
+  std::size_t connected_bytes = count_reply_bytes();
+  if (connected_bytes <= max_bytes) return true;
+  if (connected_bytes > 2 * max_bytes) return false;
+  table_.visit_origins([&](const OriginEntry& entry) {
+    if (!has_recorder(entry.id)) connected_bytes -= entry.stored_replies.get_size_bytes();
+  });
+  return connected_bytes <= max_bytes;
+}
+
+bool OutcomeKeeper::is_reply_memory_short() const {
+  return count_reply_bytes() > context_.host.get_max_stored_reply_bytes() / 2;
+}
+
+bool OutcomeKeeper::has_excess_replies(const Origin& origin) const {
+  const std::size_t max_bytes = context_.options.max_outcome_bytes;
+  return is_table_full() && (origin.entry->stored_replies.get_size_bytes() > max_bytes / 64 ||
+                             table_.get_reply_bytes() > max_bytes / 8 * 15);
 }
 
 // A slot move must be able to log the whole table as one record.
@@ -319,33 +349,35 @@ std::vector<Stamp> OutcomeKeeper::list_stored_stamps(const OriginEntry& entry) c
 
 void OutcomeKeeper::expire_origins() {
   const bool is_full = is_table_full();
+  const bool lacks_space = is_full || is_reply_memory_short();
   const Duration timeout = context_.options.origin_timeout;
-  if (!is_full && context_.now < next_expiry_time_) return;
-  next_expiry_time_ = context_.now + std::min<Duration>(timeout / 4, 10s);
+  const Duration interval =
+      std::min<Duration>(timeout / 4, lacks_space ? kPressureExpiryInterval : 10s);
+  if (context_.now < last_expiry_time_ + interval) return;
+  last_expiry_time_ = context_.now;
 
   std::vector<std::pair<MonotonicTime, OriginId>> idle_origins;
-  const OriginEntry* largest = nullptr;
+  OriginExpiry expiry;
   table_.visit_origins([&](const OriginEntry& entry) {
     const Origin& origin =
         origins_.try_emplace(entry.id, Origin{.id = entry.id, .idle_since = context_.now})
             .first->second;
-    if (origin.recorders.empty()) idle_origins.emplace_back(origin.idle_since, entry.id);
-    if (largest == nullptr ||
-        entry.stored_replies.get_size_bytes() > largest->stored_replies.get_size_bytes()) {
-      largest = &entry;
+    if (origin.recorders.empty()) {
+      idle_origins.emplace_back(origin.idle_since, entry.id);
+    } else if (is_full && reach_injection_point("bug_expire_connected_origin")) {
+      expiry.origin_ids.push_back(entry.id);
     }
   });
   std::ranges::sort(idle_origins);
-  OriginExpiry expiry;
+  const Duration pressure_timeout =
+      std::min(timeout, kPressureTimeoutFactor * context_.options.reply_timeout);
   for (const auto& [idle_since, id] : idle_origins) {
-    const std::size_t remaining_count = idle_origins.size() - expiry.origin_ids.size();
-    if (context_.now - idle_since < timeout && remaining_count <= kMaxIdleOriginCount) break;
-    expiry.origin_ids.push_back(id);
-  }
-  if (is_full && expiry.origin_ids.empty()) {
-    log_warning("shard {}: forgetting origin {:016x}, which has not acknowledged {} bytes",
-                context_.get_id(), largest->id, largest->stored_replies.get_size_bytes());
-    expiry.origin_ids.push_back(largest->id);
+    const bool holds_needed_space =
+        lacks_space && table_.find_origin(id)->stored_replies.get_size_bytes() > 0;
+    if (context_.now - idle_since >= (holds_needed_space ? pressure_timeout : timeout) ||
+        idle_origins.size() > kMaxIdleOriginCount + expiry.origin_ids.size()) {
+      expiry.origin_ids.push_back(id);
+    }
   }
   if (expiry.origin_ids.empty()) return;
   reach_injection_point("shard_origin_expired");

@@ -98,6 +98,15 @@ class OutcomeKeeper {
   bool is_above_soft_limit(const Origin& origin, std::size_t reply_bytes) const;
   // Returns whether a reply that must be stored is within the hard limits.
   bool is_within_hard_limits(std::size_t reply_bytes) const;
+  // Returns whether the node's memory lets the table take a further reply of any size.
+  bool has_reply_memory() const;
+  // Returns whether the table has used half of what has_reply_memory() grants to connected origins.
+  bool is_reply_memory_short() const;
+  // Returns whether `origin` has so many replies in a full table that it must store no further one.
+  bool is_origin_at_limit(const Origin& origin) const {
+    return table_.get_reply_bytes() > context_.options.max_outcome_bytes &&
+           has_excess_replies(origin);
+  }
   // A write waits for space, so the next tick deletes every acknowledged reply.
   void request_deletions() { are_deletions_requested_ = true; }
   // Returns the highest stamp that is accepted, which keeps the horizon from overflowing.
@@ -119,12 +128,17 @@ class OutcomeKeeper {
   void handle_committed_change(std::string_view record, Lsn lsn);
   void apply_table_entry(Origin& origin);
   // Ends the recorders below `path`, or all of them.
-  static void end_recorders(Origin& origin, std::optional<Path> path);
+  void end_recorders(Origin& origin, std::optional<Path> path) const;
 
   std::size_t get_max_large_bytes() const { return context_.options.max_outcome_bytes / 2; }
   bool has_many_ordinary_replies(const Origin& origin) const;
   bool fits_among_large_replies(std::size_t reply_bytes) const;
   bool is_table_full() const;
+  bool has_excess_replies(const Origin& origin) const;
+  std::size_t count_reply_bytes() const {
+    return table_.get_reply_bytes() + pending_.size() + omitted_reply_bytes_;
+  }
+  bool has_recorder(OriginId id) const;
   bool is_deletion_due(const Origin& origin) const;
   void log_deletion(Origin& origin);
   std::vector<Stamp> list_stored_stamps(const OriginEntry& entry) const;
@@ -140,7 +154,7 @@ class OutcomeKeeper {
   std::size_t uncommitted_import_count_ = 0;
   bool is_expiry_uncommitted_ = false;
   bool are_deletions_requested_ = false;
-  MonotonicTime next_expiry_time_ = MonotonicTime::min();
+  MonotonicTime last_expiry_time_ = MonotonicTime::min();
 };
 
 }  // namespace keelkv::shard

@@ -36,6 +36,10 @@ struct OutcomeRecorder::State {
   Acknowledgement& get_acknowledgement() {
     return is_fenced_in ? origin->acknowledgement : early_acknowledgement;
   }
+  bool follows_excess_reply(const RequestIdentity& request) const {
+    const auto excess = excess_reply_stamps.find(request.client_id);
+    return excess != excess_reply_stamps.end() && excess->second >= request.client_end_stamp;
+  }
 
   // These three are used only while the status is kExecute.
   Shard& shard;
@@ -112,7 +116,13 @@ Decision OutcomeRecorder::check_request(const RequestIdentity& request, bool may
     if (Decision decision = check_with_table(request, gate); decision.verdict != Verdict::kExecute)
       return decision;
   }
-  if (!may_write || request.client_end_stamp >= request.stamp) return {};
+  if (!may_write) return {};
+  if (state.keeper.is_origin_at_limit(*state.origin)) [[unlikely]] {
+    reach_injection_point("shard_outcome_table_full");
+    state.keeper.request_deletions();
+    return {Verdict::kTableFull};
+  }
+  if (request.client_end_stamp >= request.stamp) return {};
   const std::size_t max_bytes = state.keeper.is_space_short(*state.origin)
                                     ? kMaxAlwaysStoredReplyBytes
                                     : kMaxCarriedBytes.get();
@@ -188,13 +198,19 @@ bool OutcomeRecorder::is_reply_within_soft_limits(std::size_t reply_bytes) const
 bool OutcomeRecorder::has_reply_space(const RequestIdentity& request, std::size_t reply_bytes) {
   if (status_ != Verdict::kExecute) return false;
   State& state = *state_;
-  const auto excess = state.excess_reply_stamps.find(request.client_id);
-  const bool follows_excess_reply = excess != state.excess_reply_stamps.end() &&
-                                    excess->second >= request.client_end_stamp &&
-                                    state.keeper.is_above_soft_limit(*state.origin, reply_bytes);
-  if (!follows_excess_reply && state.keeper.is_within_hard_limits(reply_bytes)) return true;
+  const bool has_had_turn = state.follows_excess_reply(request) &&
+                            state.keeper.is_above_soft_limit(*state.origin, reply_bytes);
+  if (!has_had_turn && state.keeper.is_within_hard_limits(reply_bytes)) return true;
   state.keeper.request_deletions();
   return false;
+}
+
+bool OutcomeRecorder::has_reply_memory(const RequestIdentity& request) {
+  if (status_ != Verdict::kExecute) return false;
+  State& state = *state_;
+  if (!state.keeper.is_reply_memory_short()) return true;
+  state.keeper.request_deletions();
+  return !state.follows_excess_reply(request) && state.keeper.has_reply_memory();
 }
 
 void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_view reply,
@@ -203,6 +219,10 @@ void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_
   KEELKV_CHECK(status_ == Verdict::kExecute && state.origin->entry != nullptr,
                "request {} writes on a path that is not open", request.stamp);
   OutcomeKeeper::Origin& origin = *state.origin;
+  if (reply.size() > kMaxAlwaysStoredReplyBytes && state.keeper.is_reply_memory_short())
+      [[unlikely]] {
+    state.excess_reply_stamps[request.client_id] = request.stamp;
+  }
   if (storage == ReplyStorage::kNever || !is_reply_within_soft_limits(reply.size())) [[unlikely]] {
     if (storage != ReplyStorage::kAlways) {
       state.keeper.keep_omitted_reply(origin, request, std::exchange(reply, {}));

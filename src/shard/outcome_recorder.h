@@ -30,6 +30,8 @@ enum class Verdict : std::uint8_t {
   kWait,
   // The receipt could not carry the client's earlier replies. Ask again after acknowledge().
   kAwaitAcknowledgement,
+  // The origin has too many unacknowledged replies. Refuse the write, and keep that reply.
+  kTableFull,
 
   // These four answer the request, which must not execute. Their replies need no keep_reply().
   kStoredReply,  // See Decision::reply.
@@ -94,6 +96,9 @@ class OutcomeRecorder {
   // Returns whether the table can take such a reply beyond those limits. Otherwise ask again after
   // the shard's next tick. The caller checks the memory and the log's space.
   bool has_reply_space(const RequestIdentity& request, std::size_t reply_bytes);
+  // Works like has_reply_space() for the node's bound, which applies to every reply above
+  // kMaxAlwaysStoredReplyBytes.
+  bool has_reply_memory(const RequestIdentity& request);
   // Appends the receipt of the record that is about to be logged.
   void write_receipt(const RequestIdentity& request, std::string_view reply, std::string& output,
                      ReplyStorage storage = ReplyStorage::kWithinSoftLimits);

@@ -44,6 +44,8 @@ struct DecodedRecord {
   std::string_view digest_prefix;  // It includes its type, and is empty if there is none.
   std::optional<Receipt> receipt;
   std::string_view origin_receipt;  // See origin_receipt.h. It is empty if there is none.
+  // See abridged_receipt.h. Unless this body is empty, it stands for one of those two.
+  std::string_view abridged_receipt;
   std::variant<EpochRecord, EffectsRecord, DigestRecord, FenceRecord, GroupRecord, OutcomeRecord>
       body;
 
@@ -76,10 +78,11 @@ struct DecodedRecord {
   }
   if (const RecordType type = get_record_type(record); type == RecordType::kReceipt) {
     decoded.receipt = take_receipt(record);
-  } else if (type == RecordType::kOriginReceipt) {
+  } else if (type == RecordType::kOriginReceipt || type == RecordType::kAbridgedReceipt) {
     // A malformed record stays unchanged, so that decoding it as effects fails.
     ByteReader reader(record.substr(1));
-    decoded.origin_receipt = reader.read_string();
+    (type == RecordType::kOriginReceipt ? decoded.origin_receipt : decoded.abridged_receipt) =
+        reader.read_string();
     if (!reader.has_failed()) record = reader.get_remaining();
   }
   if (record.empty()) return decoded;

@@ -20,6 +20,7 @@ enum class RecordType : std::uint8_t {
   kFence = 0x44,
   kDigestPrefix = 0x48,
   kOriginReceipt = 0x4C,
+  kAbridgedReceipt = 0x50,
   kOutcomeChange = 0xFC,  // No effect begins with this byte, which a snapshot's readers rely on.
 };
 

@@ -33,7 +33,7 @@ struct ShardOptions {
   std::size_t fragment_bytes = 64 * kKiB;
   // The primary forgets an origin that has had no stream for this long.
   Duration origin_timeout = 5min;
-  // Above this size of the stored replies, it forgets the origin that has most of them.
+  // Above this size of the stored replies, it refuses the writes of origins that have many.
   std::size_t max_outcome_bytes = 64 * kMiB;
 };
 

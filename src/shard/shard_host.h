@@ -57,6 +57,9 @@ class ShardHost {
   // Returns how much a slot move may add to this shard, on the fullest node that has a copy.
   virtual std::uint64_t get_import_headroom_bytes() const { return UINT64_MAX; }
 
+  // Returns this shard's part of the replies that a node may store for origins with a stream.
+  virtual std::uint64_t get_max_stored_reply_bytes() const { return UINT64_MAX / 2; }
+
   virtual ReplayLimits get_replay_limits() { return {}; }
   // The record at `lsn` does not fit into memory. Keep the copy unloaded until it can be rebuilt
   // from a snapshot that includes the record.

@@ -187,6 +187,11 @@ Status EffectApplier::load_snapshot_section(std::string_view effects) {
   return apply_effects(effects, /*is_snapshot=*/true, nullptr);
 }
 
+const Entry* EffectApplier::find_replayed_entry(std::string_view name) {
+  begin_replay();
+  return transaction_.find(locate_key(name)).entry_;
+}
+
 // Looks keys up without expiring them: the effects contain every deletion.
 Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
                                     std::vector<std::string>* slow_records) {

@@ -23,6 +23,8 @@ class EffectApplier {
   // Each of these begins such a transaction. Database::apply_records() describes `slow_records`.
   Status replay_record(std::string_view effects, std::vector<std::string>* slow_records);
   Status load_snapshot_section(std::string_view effects);
+  // Returns the expanded entry of a client's key as the next replay finds it, or null.
+  const Entry* find_replayed_entry(std::string_view name);
 
  private:
   Status apply_effects(std::string_view effects, bool is_snapshot,

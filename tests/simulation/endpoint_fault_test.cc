@@ -51,7 +51,17 @@ TEST(RouterFaults, InterruptedRequestsAreResentExactlyOnce) {
   expect_seeds_pass({.first = 0, .count = 3}, run_scenario<run_interrupted_streams, kRouted>);
 }
 
+constexpr auto kRunWithFullTables =
+    run_scenario<run_failures_behind_routers, kRouted, kCounters, DoubleFault::kNone,
+                 ExtraFault::kFullOutcomeTables>;
+
+TEST(RouterFaults, FullOutcomeTableCausesOnlyRefusals) {
+  expect_seeds_pass({.first = 0, .count = 3}, kRunWithFullTables);
+}
+
 constexpr DeliberateBug kBugs[] = {
+    {"bug_expire_connected_origin", kRunWithFullTables},
+    {"bug_skip_abridged_receipt", run_scenario<run_interrupted_streams, kDirect>},
     {"bug_accept_older_path", run_scenario<run_interrupted_streams, kRouted>},
     {"bug_ignore_stored_replies", run_scenario<run_interrupted_streams, kDirect>},
     {"bug_expire_without_horizon", run_scenario<run_interrupted_streams, kDirect>},

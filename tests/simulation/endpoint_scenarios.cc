@@ -109,8 +109,9 @@ RunResult run_failures_behind_routers(std::uint64_t seed, const EndpointScenario
   enable_workload(application, scenario.workload);
   application.enable_slot_moves();
   application.enable_gateways().settings = {};
-  EndpointWorkload& workload =
-      application.enable_endpoints({.request_timeout = 1750ms, .has_routers = true});
+  EndpointOptions options{.request_timeout = 1750ms, .has_routers = true};
+  if (scenario.extra_fault == ExtraFault::kFullOutcomeTables) options.max_outcome_bytes = 2 * kKiB;
+  EndpointWorkload& workload = application.enable_endpoints(options);
   cluster.start(application);
   scheduler.run_until(1500ms);
   for (const SimulatedRouter& router : application.get_routers())

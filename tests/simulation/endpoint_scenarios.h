@@ -13,8 +13,9 @@ enum class Workload : std::uint8_t {
   kTransactions,  // Their keys are in several slots.
 };
 
-// Only run_random_faults() adds these, to the clients of support/slot_check.
-enum class ExtraFault : std::uint8_t { kNone, kShortages, kClocks };
+// run_failures_behind_routers() adds the last. Only run_random_faults() adds the others, to the
+// clients of support/slot_check.
+enum class ExtraFault : std::uint8_t { kNone, kShortages, kClocks, kFullOutcomeTables };
 
 struct EndpointScenario {
   Access access = Access::kDirect;

@@ -225,7 +225,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
             .initial_slots = {get_initial_slots(cluster_, shard_id)},
             .reply_timeout = 600ms,
             .fragment_bytes = 128,
-            .origin_timeout = application_.endpoint_options_.origin_timeout};
+            .origin_timeout = application_.endpoint_options_.origin_timeout,
+            .max_outcome_bytes = application_.endpoint_options_.max_outcome_bytes};
   }
 
   void tick() {

@@ -18,6 +18,7 @@ namespace keelkv::simulation {
 struct EndpointOptions {
   Duration request_timeout = SimulatedEndpoint::kRequestTimeout;
   Duration origin_timeout = shard::ShardOptions().origin_timeout;
+  std::size_t max_outcome_bytes = shard::ShardOptions().max_outcome_bytes;
   // The endpoints learn of this share of the moves at their start, and not at their end.
   double early_map_probability = 0;
   // This adds a router for each kind of endpoint, and leaves the endpoints fewer direct clients.

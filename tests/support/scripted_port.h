@@ -29,7 +29,10 @@ struct ScriptedLink final : Link {
 // Represents the executor of a primary whose log, clock and offload thread the test controls.
 class ScriptedPort final : private TestWorker {
  public:
-  ScriptedPort() : port(*this, copy.shard) { copy.session->become_leader(); }
+  explicit ScriptedPort(MemoryBudget* budget = nullptr)
+      : memory_budget(budget), port(*this, copy.shard) {
+    copy.session->become_leader();
+  }
 
   // Runs the worker's actions that are due.
   void run_worker() {
@@ -52,6 +55,7 @@ class ScriptedPort final : private TestWorker {
   std::vector<std::string> published_payloads;
   Link* link_to_primary = nullptr;
   std::unique_ptr<RemoteReservation> next_log_reservation;
+  MemoryBudget* const memory_budget;
   shard::ScriptedCopy copy;
   TestPort port;
 
@@ -64,6 +68,7 @@ class ScriptedPort final : private TestWorker {
   std::unique_ptr<RemoteReservation> open_log_reservation() override {
     return std::move(next_log_reservation);
   }
+  MemoryBudget* find_memory_budget() override { return memory_budget; }
   void schedule_offload_step(std::function<void()> /*action*/) override {}
   void handle_message(const Message& message) override {
     published_payloads.push_back(message.payload);

@@ -113,6 +113,7 @@ TestPort::TestPort(TestWorker& test_worker, EndpointKind kind, std::string_view 
                     .node_name = node_name,
                     .site = site,
                     .offload_thread = &offload_thread,
+                    .memory_budget = test_worker.find_memory_budget(),
                     .endpoint_kind = kind},
                    {}, test_worker.read_clock()) {}
 

@@ -28,6 +28,8 @@ class TestWorker {
     return nullptr;
   }
   virtual std::unique_ptr<RemoteReservation> open_log_reservation() { return nullptr; }
+  // A port calls this once, in its constructor.
+  virtual MemoryBudget* find_memory_budget() { return nullptr; }
   // Other than a router's sessions, the connections belong to the tests.
   virtual void destroy_connection(std::uint64_t /*id*/) {}
   // Decides for each new connection.

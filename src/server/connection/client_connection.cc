@@ -278,8 +278,10 @@ void ClientConnection::update_flow_control(bool is_input_exhausted) {
     account_buffers(usage);
   }
   // The end of a blocked client's input can lie behind any number of further requests.
+  // A write may wait for the memory of earlier replies, which its client reads only after sending.
   const bool must_read_on =
-      get_user() != nullptr && (is_output_stalled || is_blocked() || is_blocked_on_primary());
+      get_user() != nullptr && (is_output_stalled || is_blocked() || is_blocked_on_primary() ||
+                                (socket_queued_bytes_ > 0 && is_waiting() && holds_removed_data()));
   const bool must_pause =
       input_memory_wait_ ||
       (!is_input_exhausted &&
@@ -302,6 +304,7 @@ void ClientConnection::watch_output_stall() {
         (!has_waiting_requests() && get_unsent_bytes() < kMaxUnsentBytes)) {
       return wake();
     }
+    get_executor().get_reply_guard().abandon_replies();
     abort_at_limit(fmt::format("it has read none of {} reply bytes for {} s", get_unsent_bytes(),
                                kOutputStallTimeout / 1s));
   };
@@ -314,8 +317,10 @@ void ClientConnection::account_buffers(const BufferUsage& usage) {
   PortExecutor& port = get_port_executor();
   std::unique_ptr<InputMemoryWait> wait = std::move(input_memory_wait_);
   BufferAccount::Excess excess = get_buffers().update_usage(usage, /*is_retry=*/wait != nullptr);
+  // ReplyGuard and the channel refuse the further large replies of such a connection instead.
   if (excess != kLargeBuffers &&
-      (phase_ >= Phase::kClosing || get_executor().has_finished_slow_request())) {
+      (phase_ >= Phase::kClosing || get_executor().has_finished_slow_request() ||
+       (excess == kOutput && holds_removed_data()))) {
     excess = kNone;
   }
   if (excess == kLargeInput && !wait)
@@ -427,6 +432,7 @@ void ClientConnection::close_or_abort() {
 
 // A client that reaches a limit again while it is closing loses its replies.
 void ClientConnection::disconnect_at_limit() {
+  if (holds_removed_data()) return close_after_replies();
   phase_ >= Phase::kClosing ? abort() : close_or_abort();
 }
 

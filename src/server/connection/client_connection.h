@@ -116,7 +116,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   bool has_forwarded_blocking_request() const {
     return channel_ && channel_->has_blocking_request();
   }
-  bool has_forwarded_request() const { return !pending_requests_.is_empty(); }
+  bool has_forwarded_request() const override { return !pending_requests_.is_empty(); }
   bool is_blocked_on_primary() const { return channel_ && channel_->is_blocked(); }
   // See PublishGuard::record_failure().
   [[gnu::cold]] bool record_write_failure(const Failure& failure);
@@ -136,6 +136,7 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   }
   void report_script_reads(const ScriptReads& reads) override;
   void handle_repeated_blocking() override;
+  std::size_t count_undelivered_bytes() const override { return get_unsent_bytes(); }
   void finish_request(std::size_t reply_begin) override;
   void handle_wakeup() override;
   bool copies_requests() const override { return channel_ != nullptr; }
@@ -186,6 +187,9 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   }
   void refuse_input(std::size_t byte_count) override;
   void disconnect_at_limit() override;
+  bool defers_disconnection() const override {
+    return phase_ >= Phase::kClosing && holds_removed_data();
+  }
 
   // shard::ReplyGate::Owner
   void write_failed_reply(const shard::FailedReply& reply, std::string& output) override;

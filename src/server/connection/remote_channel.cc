@@ -119,16 +119,37 @@ MemoryBudget* RemoteChannel::get_memory_budget() const {
   return client_.get_port_executor().get_context().memory_budget;
 }
 
+ReplyKind RemoteChannel::get_read_kind() const {
+  return client_.holds_removed_data() ? ReplyKind::kProtectedRead : ReplyKind::kRead;
+}
+
+bool may_ever_fit_reply(const MemoryBudget* budget, std::uint64_t reply_bytes) {
+  return budget == nullptr ||
+         std::cmp_less_equal(reply_bytes,
+                             budget->get_available_bytes(MemoryUse::kOutput) +
+                                 static_cast<std::int64_t>(budget->get_reserved_bytes()));
+}
+
+Outcome reserve_write_reply(MemoryBudget* budget, std::uint64_t reply_bytes,
+                            std::unique_ptr<MemoryReservation>& memory) {
+  if (!may_ever_fit_reply(budget, reply_bytes)) return Outcome::kOutOfSpace;
+  if (!memory) memory = std::make_unique<MemoryReservation>(budget, MemoryUse::kOutput);
+  return memory->try_resize(reply_bytes) ? Outcome::kExecuted : Outcome::kUnavailable;
+}
+
 bool try_reserve_reply(MemoryBudget* budget, std::string& buffer, std::size_t part_bytes,
-                       std::uint64_t following_bytes, bool may_write) {
+                       std::uint64_t following_bytes, ReplyKind kind) {
   if (following_bytes > kMaxAnnouncedReplyBytes) return false;
+  if (budget == nullptr) return true;
   const std::size_t byte_count = part_bytes + following_bytes;
-  if (budget == nullptr || byte_count <= kReplyWindowBytes) return true;
-  const MemoryUse use = may_write ? MemoryUse::kOutput : MemoryUse::kWrite;
-  if (std::cmp_greater(byte_count, budget->get_available_bytes(use))) {
+  const bool is_large = byte_count > kReplyWindowBytes;
+  if ((is_large ? kind != ReplyKind::kWrite : kind == ReplyKind::kProtectedRead) &&
+      std::cmp_greater(byte_count, budget->get_available_bytes(is_large ? MemoryUse::kWrite
+                                                                        : MemoryUse::kOutput))) {
     budget->record_refusal();
     return false;
   }
+  if (!is_large) return true;
   // The surplus lets the connection add other replies without a reallocation.
   buffer.reserve(buffer.size() + byte_count + kReplyWindowBytes);
   return true;

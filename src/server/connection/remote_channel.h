@@ -21,11 +21,23 @@ inline constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
 inline constexpr std::string_view kReplyTooLargeError =
     "-OOM the reply would exceed 'maxmemory'; nothing was changed\r\n";
 
+enum class ReplyKind : std::uint8_t {
+  kRead,
+  // Its connection holds removed data, and stays connected, so even a small one is checked.
+  kProtectedRead,
+  kWrite,  // The primary has decided that it fits, and nothing may discard it.
+};
+
 // Precedes the first part of a reply, which has `part_bytes` and will be appended to `buffer`.
-// Returns false if `budget`, which may be null, has no room for the whole reply. That of a write
-// cannot be requested again, so it has a larger margin.
+// Returns false if `budget`, which may be null, has no room for the whole reply.
 bool try_reserve_reply(MemoryBudget* budget, std::string& buffer, std::size_t part_bytes,
-                       std::uint64_t following_bytes, bool may_write = false);
+                       std::uint64_t following_bytes, ReplyKind kind);
+// Returns whether `budget` would have room for the reply if all other holders released theirs.
+bool may_ever_fit_reply(const MemoryBudget* budget, std::uint64_t reply_bytes);
+// Reserves the reply of a write that has yet to commit, in `memory`. Returns the answer to
+// Progress::kNeedsReplyMemory.
+Outcome reserve_write_reply(MemoryBudget* budget, std::uint64_t reply_bytes,
+                            std::unique_ptr<MemoryReservation>& memory);
 
 // Keeps each request that it takes until it has passed the reply to the connection's
 // PendingRequests, in the order of the requests.
@@ -110,6 +122,7 @@ class RemoteChannel : public ShardChannel {
   // Returns the reply of a pop whose probe has got `probe_reply`.
   std::string make_probed_pop_reply(std::string_view probe_reply) const;
   MemoryBudget* get_memory_budget() const;
+  ReplyKind get_read_kind() const;
 
   ClientConnection& client_;
 

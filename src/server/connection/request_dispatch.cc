@@ -98,8 +98,9 @@ void ClientConnection::begin_audit(const ClientRequest& request) {
     if (!spec.has_flag(kNotQueued)) return queue_command(request);
     if (const auto dispatch = check_publishing_block(spec)) return *dispatch;
   }
-  if (channel_ && channel_->accepts_request(spec)) return channel_->submit_request(request);
-  return execute_locally(request);
+  if (!channel_ || !channel_->accepts_request(spec)) return execute_locally(request);
+  get_executor().get_reply_guard().begin_request(request);
+  return channel_->submit_request(request);
 }
 
 [[gnu::always_inline]] inline std::optional<Dispatch> ClientConnection::check_client(

@@ -39,16 +39,14 @@ void ContextTable::release_context(ContextIndex index) {
   if (--entries_[index].user_count == 0) unused_indexes_.insert(index);
 }
 
-std::vector<ContextIndex> ContextTable::remove_ended_origins() {
-  std::vector<ContextIndex> indexes;
+void ContextTable::remove_ended_origins(absl::FunctionRef<void(ContextIndex)> release) {
   std::erase_if(unused_indexes_, [&](ContextIndex index) {
-    if (!entries_[index].origin.expired()) return false;
+    if (!entries_[index].origin->has_ended) return false;
+    release(index);
     indexes_.erase(make_key(std::exchange(entries_[index], {}).context));
-    indexes.push_back(index);
     free_indexes_.push_back(index);
     return true;
   });
-  return indexes;
 }
 
 }  // namespace keelkv::server

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -16,7 +18,7 @@ class ContextTable {
  public:
   struct Entry {
     RequestContext context;  // Each stream sets the attempt of its path.
-    std::weak_ptr<Origin> origin;
+    std::shared_ptr<Origin> origin;
     std::uint64_t version = 0;  // No other definition of any index has this one. It is not 0.
     std::size_t user_count = 0;
   };
@@ -25,8 +27,8 @@ class ContextTable {
   ContextIndex acquire_context(const RequestContext& context,
                                const std::shared_ptr<Origin>& origin);
   void release_context(ContextIndex index);
-  // Returns the indexes of the contexts without users whose origin has been destroyed.
-  std::vector<ContextIndex> remove_ended_origins();
+  // Removes the contexts without users whose origin has ended. Each is passed to `release` first.
+  void remove_ended_origins(absl::FunctionRef<void(ContextIndex)> release);
   const Entry& get_entry(ContextIndex index) const { return entries_[index]; }
 
  private:

@@ -117,12 +117,14 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // These five are as in EndpointStream::Listener. `tag` may belong to an earlier channel.
   bool handle_reply(ShardStream& stream, const StreamReply& reply);
   void handle_reply_part(const ShardStream& stream, RequestTag tag, std::string_view part,
-                         std::uint64_t following_bytes);
+                         std::uint64_t following_bytes, bool has_record);
   void handle_progress(const ShardStream& stream, RequestTag tag, Progress progress,
                        std::string_view resolved_request);
   void handle_script_reads(const ShardStream& stream, RequestTag tag, const ScriptReads& reads);
   void handle_stamp_floor(shard::Stamp floor);
   void handle_stream_end(const ShardStream& stream, LostNode lost_node);
+  // Returns null unless `stream` has the request. The reservation ends when the reply arrives.
+  std::unique_ptr<MemoryReservation>* find_reply_memory(const ShardStream& stream, RequestTag tag);
   // Adds the streams that have a request whose slot has moved to another.
   void list_outdated_streams(std::set<ShardStream*>& streams) const;
   bool only_waits_for_key() const { return blocking_.is_blocked_on_stream; }
@@ -181,6 +183,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     std::string reply = {};  // Unless this is empty, it replaces the one in `held_replies_`.
     std::size_t announced_bytes = 0;  // This much of `reply` has yet to arrive.
     bool is_discarding_reply = false;
+    std::unique_ptr<MemoryReservation> reply_memory = {};
     std::optional<Failure> failure = {};
     std::vector<Message> messages = {};
     InternalCallback callback = {};
@@ -327,6 +330,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   Details& get_details(std::size_t index);
   bool handle_unusual_reply(ShardStream& stream, std::size_t index, const StreamReply& reply);
   void handle_blocking(Progress progress, std::string_view resolved_request);
+  // The primary has dropped the request at `index` and the client's later ones.
+  void handle_aborted_request(std::size_t index);
   void add_script_reads(std::size_t index, const ScriptReads& reads);
   // Its stream will not answer the request, which is sent again.
   void interrupt_request(std::size_t index);

@@ -89,7 +89,11 @@ bool EndpointChannel::handle_unusual_reply(ShardStream& stream, std::size_t inde
   } else if (request.has_details || (index > 0 && bytes.size() > kMaxPackedReplyBytes)) {
     Details& details = get_details(index);
     large_reply_bytes_ -= std::exchange(details.announced_bytes, 0);
-    if (details.is_discarding_reply) bytes = kReplyTooLargeError;
+    details.reply_memory.reset();
+    if (details.is_discarding_reply) {
+      bytes = kReplyTooLargeError;
+      if (reply.messages != nullptr) reply.messages->clear();
+    }
     large_reply_bytes_ += bytes.size();
     details.reply.append(std::exchange(bytes, {}));
   }
@@ -127,7 +131,8 @@ void EndpointChannel::store_failure(std::size_t index, Failure failure) {
 }
 
 void EndpointChannel::handle_reply_part(const ShardStream& stream, RequestTag tag,
-                                        std::string_view part, std::uint64_t following_bytes) {
+                                        std::string_view part, std::uint64_t following_bytes,
+                                        bool has_record) {
   const std::optional<std::size_t> index = find_sent_request(stream, tag);
   if (!index) return;
   if (*index == 0) progress_time_ = streams_.get_time();
@@ -135,11 +140,10 @@ void EndpointChannel::handle_reply_part(const ShardStream& stream, RequestTag ta
   if (details.is_discarding_reply) return;
   if (details.reply.empty()) {
     wake();
+    details.reply_memory.reset();
     if (!try_reserve_reply(get_memory_budget(), details.reply, part.size(), following_bytes,
-                           requests_[*index].may_write)) {
+                           has_record ? ReplyKind::kWrite : get_read_kind())) {
       details.is_discarding_reply = true;
-      // A write may have had an effect, which an error would deny.
-      if (requests_[*index].may_write) client_.abort();
       return;
     }
     details.reply.reserve(std::min<std::size_t>(part.size() + following_bytes, kReplyWindowBytes));
@@ -155,7 +159,7 @@ void EndpointChannel::handle_progress(const ShardStream& stream, RequestTag tag,
   if (!index) return;
   if (requests_[0].stream == &stream) progress_time_ = streams_.get_time();
   if (progress == Progress::kRunning) return;
-  if (progress == Progress::kAborted) return client_.abort();
+  if (progress == Progress::kAborted) return handle_aborted_request(*index);
   wake();
   if (progress == Progress::kReturned) return handle_returned_request(*index);
   if (progress == Progress::kAwaitsAcknowledgement) {
@@ -164,6 +168,29 @@ void EndpointChannel::handle_progress(const ShardStream& stream, RequestTag tag,
   }
   if (blocking_.exists && partial_sequence_ == kNoSequence)
     handle_blocking(progress, resolved_request);
+}
+
+std::unique_ptr<MemoryReservation>* EndpointChannel::find_reply_memory(const ShardStream& stream,
+                                                                       RequestTag tag) {
+  const std::optional<std::size_t> index = find_sent_request(stream, tag);
+  if (!index) return nullptr;
+  if (requests_[0].stream == &stream) progress_time_ = streams_.get_time();
+  return &get_details(*index).reply_memory;
+}
+
+// The replies of the earlier requests, and of other shards, still arrive.
+void EndpointChannel::handle_aborted_request(std::size_t index) {
+  if (!client_.holds_removed_data()) return client_.abort();
+  ShardStream& stream = *requests_[index].stream;
+  for (; index < requests_.size(); ++index) {
+    if (requests_[index].stream == &stream) {
+      stream.end_request(context_index_, requests_[index].stamp);
+      interrupt_request(index);
+    }
+    if (requests_[index].state == State::kUnsent) fail_request(index);
+  }
+  send_event(stream, ClientEvent::kClose);
+  client_.close_after_replies();
 }
 
 void EndpointChannel::handle_blocking(Progress progress, std::string_view resolved_request) {
@@ -215,7 +242,8 @@ void EndpointChannel::interrupt_request(std::size_t index) {
   if (request.has_details) {
     Details& details = get_details(index);
     large_reply_bytes_ -= details.reply.size() + details.announced_bytes;
-    details = {.callback = std::move(details.callback)};
+    details = {.reply_memory = std::move(details.reply_memory),
+               .callback = std::move(details.callback)};
   }
 }
 

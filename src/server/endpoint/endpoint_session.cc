@@ -243,7 +243,9 @@ void EndpointSession::apply_users() {
   const CommandQueue* const queue = find_command_queue();
   awaits_acknowledgement_ = false;
   const shard::Decision decision = relayed.get_path().get_recorder().check_request(
-      get_identity(relayed), may_write(*request.spec, queue), get_output().get_gate());
+      get_identity(relayed),
+      may_write(*request.spec, queue) && (relayed.flags & kIsInternalRead) == 0,
+      get_output().get_gate());
   if (decision.verdict != Verdict::kExecute) [[unlikely]] {
     return apply_decision(decision);
   }
@@ -332,6 +334,11 @@ Dispatch EndpointSession::apply_decision(const shard::Decision& decision) {
       return postpone_request();
     case Verdict::kWait:
       return postpone_request();
+    case Verdict::kTableFull:
+      return refuse_request(
+          {Outcome::kOutOfSpace,
+           "OOM the shard has too many unacknowledged replies of this endpoint or router; nothing "
+           "was executed"});
     default:
       return write_stored_reply(decision);
   }
@@ -459,6 +466,13 @@ ReplySpace EndpointSession::check_reply_space(const ReplySize& size) {
     return space;
   return recorder.has_reply_space(get_identity(request), size.reply_bytes) ? ReplySpace::kAvailable
                                                                            : ReplySpace::kInUse;
+}
+
+ReplySpace EndpointSession::check_remote_space(std::size_t reply_bytes) {
+  RelayedRequest& request = get_current_request();
+  return request.get_path().get_recorder().has_reply_memory(get_identity(request))
+             ? request.get_stream().reserve_reply(request, reply_bytes)
+             : ReplySpace::kInUse;
 }
 
 void EndpointSession::write_receipt(std::string_view reply, std::string& output) {
@@ -693,6 +707,15 @@ void EndpointSession::apply_event(RelayedClient& client, const RelayedRequest& r
         waiting.client_end_stamp =
             std::max(waiting.client_end_stamp, std::min(end_stamp, waiting.stamp));
       });
+      break;
+    case ClientEvent::kReplyMemoryAnswer:
+      visit_waiting_requests([&](RelayedRequest& waiting) {
+        if (waiting.tag != request.tag) return;
+        waiting.get_details().awaits_reply_memory_answer = false;
+        waiting.get_details().reply_memory_answer = static_cast<Outcome>(details.outcome);
+      });
+      // After a refusal, the request asks again at the next tick.
+      if (details.outcome != std::to_underlying(Outcome::kExecuted)) return;
       break;
     case ClientEvent::kFailureReceived:
       visit_waiting_requests([](RelayedRequest& waiting) { waiting.flags |= kFollowsFailedWrite; });

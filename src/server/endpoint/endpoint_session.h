@@ -49,6 +49,10 @@ class EndpointSession final : public PrimarySession {
   bool must_postpone_large_reply() const override;
   std::size_t count_receipt_bytes(std::string_view reply) const override;
   ReplySpace check_reply_space(const ReplySize& size) override;
+  ReplySpace check_remote_space(std::size_t reply_bytes) override;
+  std::size_t count_undelivered_bytes() const override {
+    return client_ == nullptr ? 0 : get_output().get_held_bytes();
+  }
   bool follows_failed_write() const override;
   void claim_messages(const shard::Dependency& dependency) override;
   void report_script_reads(const ScriptReads& reads) override;

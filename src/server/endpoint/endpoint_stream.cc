@@ -113,6 +113,8 @@ bool EndpointStream::handle_other_item(const Item& item) {
       return messages.has_value();
     }
     case ItemType::kProgress:
+      if (item.value == std::to_underlying(Progress::kNeedsReplyMemory))
+        return handle_memory_request(item);
       if (item.value > std::to_underlying(Progress::kReturned)) return false;
       listener_.handle_progress(item.sequence, static_cast<Progress>(item.value), item.payload);
       return true;
@@ -135,7 +137,8 @@ bool EndpointStream::handle_large_reply(const Item& item) {
   const std::string_view bytes = item.payload.substr(sizeof(header));
   ReplyCredit credit{header.origin_id, header.client_id, bytes.size()};
   if (header.following_bytes > 0) {
-    listener_.handle_reply_part(item.sequence, bytes, header.following_bytes);
+    listener_.handle_reply_part(item.sequence, bytes, header.following_bytes,
+                                (item.value & 1) != 0);
   }
   // The parts of a reply get their credit at its end, when the client has seen its size.
   const std::pair key(header.origin_id, header.client_id);
@@ -144,7 +147,21 @@ bool EndpointStream::handle_large_reply(const Item& item) {
   } else if (const auto entry = withheld_bytes_.extract(key)) {
     credit.byte_count += entry.mapped();
   }
-  send_item({ItemType::kReplyCredit, 0, 0, bytes.size(), get_object_bytes(credit)});
+  send_item({ItemType::kReplyCredit, 0, listener_.get_unreserved_reply_bytes(), bytes.size(),
+             get_object_bytes(credit)});
+  return true;
+}
+
+bool EndpointStream::handle_memory_request(const Item& item) {
+  const Result<ReplyMemoryRequest> request = decode<ReplyMemoryRequest>(item.payload);
+  if (!request) return false;
+  // The client may have left, and released its context.
+  if (const std::optional<Outcome> outcome = listener_.reserve_reply(item.sequence, *request)) {
+    send_event(request->client.client_id, item.sequence,
+               {.context_index = request->client.context_index,
+                .event = ClientEvent::kReplyMemoryAnswer,
+                .outcome = std::to_underlying(*outcome)});
+  }
   return true;
 }
 

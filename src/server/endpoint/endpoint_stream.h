@@ -53,7 +53,14 @@ class EndpointStream final : private Link::Receiver {
     virtual bool handle_reply(const StreamReply& reply) = 0;
     // `following_bytes` of the reply have yet to arrive.
     virtual void handle_reply_part(RequestTag tag, std::string_view part,
-                                   std::uint64_t following_bytes) = 0;
+                                   std::uint64_t following_bytes, bool has_record) = 0;
+    // Returns the size up to which the reply of a write needs no reservation.
+    virtual std::uint64_t get_unreserved_reply_bytes() const { return kReplyWindowBytes; }
+    // Returns the outcome of ClientEvent::kReplyMemoryAnswer, or nothing for an unknown request.
+    virtual std::optional<Outcome> reserve_reply(RequestTag /*tag*/,
+                                                 const ReplyMemoryRequest& /*request*/) {
+      return Outcome::kExecuted;
+    }
     // Unless `resolved_request` is empty, a resend must use these RESP bytes.
     virtual void handle_progress(RequestTag tag, Progress progress,
                                  std::string_view resolved_request) = 0;
@@ -144,6 +151,7 @@ class EndpointStream final : private Link::Receiver {
   bool deliver_reply(const Item& item, std::string_view bytes);
   bool handle_large_reply(const Item& item);
   bool handle_failure(const Item& item);
+  bool handle_memory_request(const Item& item);
   void end_stream(const std::optional<Redirection>& redirection);
 
   Link* link_;

@@ -83,9 +83,9 @@ void EndpointStreams::wake_waiter(ChannelIndex index) {
 }
 
 void EndpointStreams::handle_worker_tick(bool is_overloaded) {
-  for (const ContextIndex index : contexts_.remove_ended_origins()) {
+  contexts_.remove_ended_origins([this](ContextIndex index) {
     for (const std::unique_ptr<ShardStream>& stream : streams_) stream->release_context(index);
-  }
+  });
   max_request_count_ = is_overloaded ? kMaxOverloadedRequestCount : kMaxForwardedRequestCount;
   // The LoadShedder sees a waiting request only when it is woken.
   for (ActiveChannelHook& hook : active_channels_) {

@@ -60,6 +60,7 @@ class EndpointStreams {
     // A request without progress for this long gets an error.
     Duration request_timeout = 1750ms;
     bool has_local_reads = false;
+    MemoryBudget* memory_budget = nullptr;
   };
 
   // A tag has the index of a channel above this many low bits of a sequence number.

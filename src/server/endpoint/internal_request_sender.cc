@@ -155,12 +155,15 @@ void InternalRequestSender::handle_reply(ShardStream& stream, const StreamReply&
 
 // The reply of a write goes to its connection, which accounts for it.
 bool InternalRequestSender::try_reserve_memory(Request& request, std::size_t part_bytes,
-                                               std::uint64_t following_bytes) {
+                                               std::uint64_t following_bytes, bool has_record) {
   MemoryBudget* const budget = request.client.memory_budget;
   InternalReply& reply = request.reply;
   if (budget == nullptr || (request.client.flags & kIsInternalRead) == 0 ||
       following_bytes > kMaxAnnouncedReplyBytes)
-    return try_reserve_reply(budget, reply.bytes, part_bytes, following_bytes);
+    return try_reserve_reply(budget, reply.bytes, part_bytes, following_bytes,
+                             has_record && (request.client.flags & kIsInternalRead) == 0
+                                 ? ReplyKind::kWrite
+                                 : ReplyKind::kRead);
   reply.memory = std::make_unique<MemoryReservation>(budget, MemoryUse::kRead);
   if (!reply.memory->try_resize(part_bytes + following_bytes)) {
     budget->record_refusal();
@@ -171,15 +174,23 @@ bool InternalRequestSender::try_reserve_memory(Request& request, std::size_t par
 }
 
 void InternalRequestSender::handle_reply_part(RequestTag tag, std::string_view part,
-                                              std::uint64_t following_bytes) {
+                                              std::uint64_t following_bytes, bool has_record) {
   Request* const request = find_sent_request(tag);
   if (request == nullptr) return;
   request->progress_time = streams_.get_time();
   std::string& bytes = request->reply.bytes;
   if (bytes.empty() && !request->is_discarding_reply) {
-    request->is_discarding_reply = !try_reserve_memory(*request, part.size(), following_bytes);
+    request->is_discarding_reply =
+        !try_reserve_memory(*request, part.size(), following_bytes, has_record);
   }
   if (!request->is_discarding_reply) bytes.append(part);
+}
+
+std::unique_ptr<MemoryReservation>* InternalRequestSender::find_reply_memory(RequestTag tag) {
+  Request* const request = find_sent_request(tag);
+  if (request == nullptr) return nullptr;
+  request->progress_time = streams_.get_time();
+  return &request->reply.memory;
 }
 
 void InternalRequestSender::handle_progress(RequestTag tag, Progress progress) {
@@ -282,8 +293,7 @@ void InternalRequestSender::abandon_request(const Request& request) {
   if ((request.client.flags & (kIsResend | kIsInternalRead)) != kIsResend) return;
   const ContextTable::Entry& entry =
       streams_.get_contexts().get_entry(request.client.context_index);
-  if (const std::shared_ptr<Origin> origin = entry.origin.lock())
-    origin->abandon_attempt(request.attempt);
+  if (entry.origin) entry.origin->abandon_attempt(request.attempt);
 }
 
 void InternalRequestSender::finish_request(RequestId id) {

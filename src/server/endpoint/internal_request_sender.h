@@ -26,7 +26,8 @@ struct InternalReply {
   ShardStream* stream = nullptr;  // Its active stream has answered, if any has.
   std::vector<Message> messages;  // The request has published these.
   std::optional<ScriptReads> script_reads;
-  // It covers `bytes` if they have arrived in parts, and the request may execute twice.
+  // It covers `bytes` if they have arrived in parts and the request may execute twice, or if the
+  // primary has asked for it.
   std::unique_ptr<MemoryReservation> memory;
   shard::Stamp stamp_floor = 0;  // See EndpointStream::Listener::handle_stamp_floor().
 };
@@ -77,10 +78,13 @@ class InternalRequestSender {
 
   // These five are as in EndpointStream::Listener. `tag` may belong to a channel that has ended.
   void handle_reply(ShardStream& stream, const StreamReply& reply);
-  void handle_reply_part(RequestTag tag, std::string_view part, std::uint64_t following_bytes);
+  void handle_reply_part(RequestTag tag, std::string_view part, std::uint64_t following_bytes,
+                         bool has_record);
   void handle_progress(RequestTag tag, Progress progress);
   void handle_script_reads(RequestTag tag, const ScriptReads& reads);
   void handle_stamp_floor(RequestTag tag, shard::Stamp floor);
+  // See EndpointChannel::find_reply_memory().
+  std::unique_ptr<MemoryReservation>* find_reply_memory(RequestTag tag);
   void handle_stream_space();
   void handle_stream_end(const ShardStream& stream, LostNode lost_node);
   // Adds the streams that have a request whose slot has moved to another.
@@ -110,7 +114,7 @@ class InternalRequestSender {
   // Sends as much of the request as its stream takes.
   void send_parts(RequestId id, Request& request);
   static bool try_reserve_memory(Request& request, std::size_t part_bytes,
-                                 std::uint64_t following_bytes);
+                                 std::uint64_t following_bytes, bool has_record);
   void fail_request(RequestId id, Request& request);
   void abandon_request(const Request& request);
   void finish_request(RequestId id);

@@ -20,6 +20,7 @@ struct Origin {
   std::uint64_t generation = 0;
   // Its owner advances the stamps, and the channels raise `abandoned_attempt`.
   shard::Acknowledgement acknowledgement = {};
+  bool has_ended = false;  // The router's link has closed, so `acknowledgement` is final.
 };
 
 // Supplies the identities of the requests of one connection whose origin is a router.

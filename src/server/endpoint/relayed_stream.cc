@@ -218,7 +218,7 @@ bool RelayedStream::receive_event(const Item& item) {
   const RelayedContext* const context = event ? find_context(event->context_index) : nullptr;
   // The endpoint may have released the context while the failure was on its way.
   if (event && context == nullptr && event->event == ClientEvent::kFailureReceived) return true;
-  if (context == nullptr || event->event > ClientEvent::kFailureReceived ||
+  if (context == nullptr || event->event > ClientEvent::kReplyMemoryAnswer ||
       event->outcome > std::to_underlying(Outcome::kUncertain)) {
     return false;
   }
@@ -248,6 +248,7 @@ bool RelayedStream::receive_acknowledgement(const Item& item) {
 bool RelayedStream::receive_credit(const Item& item) {
   if (item.payload.size() != sizeof(ReplyCredit) || item.value > unreceived_bytes_) return false;
   unreceived_bytes_ -= item.value;
+  if (item.sequence != 0) unreserved_reply_bytes_ = item.sequence;
   const auto credit = load_unaligned<ReplyCredit>(item.payload.data());
   // The last path of an origin is its newest.
   const auto [first, end] = paths_.equal_range(credit.origin_id);
@@ -262,6 +263,27 @@ bool RelayedStream::receive_credit(const Item& item) {
 }
 
 // --- Replies ---
+
+ReplySpace RelayedStream::reserve_reply(RelayedRequest& request, std::size_t reply_bytes) {
+  const PortExecutor& port = executor_.get_port();
+  if (reply_bytes <= unreserved_reply_bytes_ ||
+      port.find_shard()->get_cluster_version() < ClusterVersion::k5) {
+    return ReplySpace::kAvailable;
+  }
+  RequestDetails& details = request.get_details();
+  const Outcome answer = details.reply_memory_answer;
+  if (!details.awaits_reply_memory_answer) {
+    if (answer == Outcome::kExecuted && reply_bytes <= details.requested_reply_bytes)
+      return ReplySpace::kAvailable;
+    details.requested_reply_bytes = reply_bytes;
+    details.awaits_reply_memory_answer = true;
+    send_item({ItemType::kProgress, 0, request.tag, std::to_underlying(Progress::kNeedsReplyMemory),
+               encode(ReplyMemoryRequest{{request.context->index, request.client_id},
+                                         reply_bytes,
+                                         std::string(port.get_context().node_name)})});
+  }
+  return answer == Outcome::kOutOfSpace ? ReplySpace::kOutOfMemory : ReplySpace::kInUse;
+}
 
 bool RelayedStream::has_space(std::size_t byte_count) {
   return byte_count <= kMaxUncreditedReplyBytes ||

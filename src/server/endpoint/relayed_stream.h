@@ -13,6 +13,7 @@
 
 #include "base/memory_budget.h"
 #include "server/endpoint/stream_protocol.h"
+#include "server/executor/reply_guard.h"
 #include "server/forwarding/primary_stream.h"
 #include "shard/outcome_recorder.h"
 
@@ -69,6 +70,10 @@ struct RequestDetails {
   bool is_too_large = false;
   bool has_reserved_memory = false;  // See Session::has_reserved_input().
   bool has_confirmed_user = false;
+  // These describe the last Progress::kNeedsReplyMemory, and the last answer to one.
+  bool awaits_reply_memory_answer = false;
+  std::size_t requested_reply_bytes = 0;
+  Outcome reply_memory_answer = Outcome::kUnavailable;
   // The client's own session starts when this request's reply has left the shared one.
   bool precedes_own_session = false;
   std::optional<FailureDetails> failure;
@@ -174,6 +179,8 @@ class RelayedStream : public LocalReferenceCount<RelayedStream> {
       send_item({ItemType::kRequestCredit, 0, 0, std::exchange(uncredited_cost_, 0)});
     }
   }
+  // Returns whether the endpoint has memory for the reply of `request`, and otherwise asks for it.
+  ReplySpace reserve_reply(RelayedRequest& request, std::size_t reply_bytes);
   // Follows the execution of `request`, and precedes send_reply() or drop_reply().
   void add_reply(RelayedRequest& request) {
     ++unsent_reply_count_;
@@ -234,6 +241,7 @@ class RelayedStream : public LocalReferenceCount<RelayedStream> {
   bool has_ended_ = false;
   std::size_t uncredited_cost_ = 0;
   std::size_t unsent_reply_count_ = 0;
+  std::uint64_t unreserved_reply_bytes_ = kReplyWindowBytes;  // See ReplyCredit.
   std::vector<boost::intrusive_ptr<const RelayedContext>> contexts_;
   ClientMap clients_;
   std::deque<RelayedClient*> sending_clients_;  // These have a backlog, and take turns.

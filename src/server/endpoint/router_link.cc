@@ -24,6 +24,7 @@ RouterLink::RouterLink(Host& host, PortExecutor& port, std::string ticket_key)
 
 RouterLink::~RouterLink() {
   is_closing_ = true;
+  if (origin_) origin_->has_ended = true;
   for (const auto& [id, session] : std::exchange(sessions_, {})) session->destroy_connection();
 }
 

@@ -21,7 +21,9 @@ constexpr Duration kWatchDuration = 500ms;
 constexpr Duration kMaxWatchDelay = 1s;
 constexpr Duration kMaxAcknowledgementDelay = 1s;
 // A list of pending stamps is sent after this many replies, or as many as it has stamps.
-constexpr std::size_t kMinRepliesPerStampList = 256;
+constexpr std::size_t kMinRepliesPerStampList = 32;
+// The node has memory for this many of the largest replies that need no reservation.
+constexpr std::int64_t kUnreservedReplyCount = 64;
 
 LostNode identify_lost_node(std::string_view node_name) {
   return node_name.empty() ? 0 : 1 + (compute_checksum(node_name) % UINT16_MAX);
@@ -84,11 +86,31 @@ class ShardStream::Relay final : public EndpointStream::Listener {
     return true;
   }
 
-  void handle_reply_part(RequestTag tag, std::string_view part,
-                         std::uint64_t following_bytes) override {
+  void handle_reply_part(RequestTag tag, std::string_view part, std::uint64_t following_bytes,
+                         bool has_record) override {
     if (EndpointChannel* channel = streams_.find_channel(tag))
-      return channel->handle_reply_part(owner_, tag, part, following_bytes);
-    streams_.get_sender().handle_reply_part(tag, part, following_bytes);
+      return channel->handle_reply_part(owner_, tag, part, following_bytes, has_record);
+    streams_.get_sender().handle_reply_part(tag, part, following_bytes, has_record);
+  }
+
+  std::uint64_t get_unreserved_reply_bytes() const override {
+    const MemoryBudget* const budget = streams_.get_options().memory_budget;
+    if (budget == nullptr) return kReplyWindowBytes;
+    return std::clamp<std::int64_t>(
+        budget->get_available_bytes(MemoryUse::kWrite) / kUnreservedReplyCount,
+        kMaxUncreditedReplyBytes, kReplyWindowBytes);
+  }
+
+  std::optional<Outcome> reserve_reply(RequestTag tag, const ReplyMemoryRequest& request) override {
+    EndpointChannel* const channel = streams_.find_channel(tag);
+    std::unique_ptr<MemoryReservation>* const memory =
+        channel != nullptr ? channel->find_reply_memory(owner_, tag)
+                           : streams_.get_sender().find_reply_memory(tag);
+    if (memory == nullptr) return std::nullopt;
+    const EndpointStreams::Options& options = streams_.get_options();
+    return reserve_write_reply(
+        request.node_name == options.node_name ? nullptr : options.memory_budget,
+        request.reply_bytes, *memory);
   }
 
   void handle_progress(RequestTag tag, Progress progress,
@@ -154,6 +176,10 @@ void ShardStream::define_context(ContextIndex index) {
 
 void ShardStream::release_context(ContextIndex index) {
   if (index >= contexts_.size() || contexts_[index].version == 0) return;
+  if (const ContextTable::Entry& entry = streams_.get_contexts().get_entry(index);
+      entry.version == contexts_[index].version) {
+    stream_->acknowledge_origin(index, entry.origin->acknowledgement);
+  }
   stream_->release_context(index);
   contexts_[index] = {};
   std::erase(unacknowledged_contexts_, index);
@@ -172,9 +198,8 @@ void ShardStream::send_acknowledgements() {
 bool ShardStream::acknowledge_context(ContextIndex index) {
   ContextState& state = contexts_[index];
   const ContextTable::Entry& entry = streams_.get_contexts().get_entry(index);
-  if (const std::shared_ptr<Origin> origin = entry.origin.lock();
-      origin && entry.version == state.version) {
-    const shard::Acknowledgement& acknowledgement = origin->acknowledgement;
+  if (entry.version == state.version) {
+    const shard::Acknowledgement& acknowledgement = entry.origin->acknowledgement;
     const std::size_t pending_count =
         acknowledgement.pending_stamps.size() + acknowledgement.pending_ranges.size();
     const bool is_overdue =
@@ -186,13 +211,19 @@ bool ShardStream::acknowledge_context(ContextIndex index) {
     stream_->acknowledge_origin(index, acknowledgement);
     state.acknowledged_end_stamp = acknowledgement.end_stamp;
     // A router may have received the last replies only after a list that has their stamps.
-    if (acknowledgement.end_stamp <= state.last_stamp || (pending_count > 0 && !is_overdue)) {
+    // Its client may take much longer to read a large one.
+    const bool may_list_large_reply = state.has_large_reply &&
+                                      !acknowledgement.pending_ranges.empty() &&
+                                      acknowledgement.pending_ranges[0].first <= state.last_stamp;
+    if (acknowledgement.end_stamp <= state.last_stamp || (pending_count > 0 && !is_overdue) ||
+        may_list_large_reply) {
       state.reply_count = 1;
       state.first_reply_time = streams_.get_time();
       return false;
     }
   }
   state.reply_count = 0;
+  state.has_large_reply = false;
   return true;
 }
 

@@ -76,6 +76,7 @@ class ShardStream {
   void count_stored_reply(ContextIndex index, std::size_t reply_bytes) {
     constexpr std::size_t kBytesPerReply = 4 * kKiB;
     contexts_[index].reply_count += reply_bytes / kBytesPerReply;
+    contexts_[index].has_large_reply = true;
   }
   // A change of stream aborts a WATCH, so a voluntary one waits for a while.
   void record_watch();
@@ -112,6 +113,7 @@ class ShardStream {
     std::uint64_t version = 0;
     // These describe the replies that no acknowledgement has covered.
     std::size_t reply_count = 0;
+    bool has_large_reply = false;
     shard::Stamp last_stamp = 0;
     Duration first_reply_time{};
     shard::Stamp acknowledged_end_stamp = 0;

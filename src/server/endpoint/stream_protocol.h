@@ -103,6 +103,9 @@ enum class ClientEvent : std::uint8_t {
   kUnblock,          // See EndpointStream::unblock_request().
   kAcknowledge,      // See EndpointStream::acknowledge_replies().
   kFailureReceived,  // EndpointStream sends this by itself.
+  // It answers Progress::kNeedsReplyMemory for the request `sequence`. The outcome is kExecuted if
+  // the memory is reserved, kUnavailable if other replies have it, and otherwise kOutOfSpace.
+  kReplyMemoryAnswer,
 };
 
 struct ClientEventDetails {
@@ -127,6 +130,15 @@ enum class Progress : std::uint8_t {
   // It needs keys of other shards, and has had no effect. The primary drops it, the client's
   // watches, and the client's later requests up to ClientEvent::kClose. Needs ClusterVersion::k5.
   kReturned,
+  // It is a write that waits until the endpoint has memory for its reply. The payload is a
+  // ReplyMemoryRequest. Needs ClusterVersion::k5.
+  kNeedsReplyMemory,
+};
+
+struct ReplyMemoryRequest {
+  ClientKey client;
+  std::uint64_t reply_bytes = 0;
+  std::string node_name;  // The primary is on this node, and has checked its memory.
 };
 
 inline constexpr Duration kProgressInterval = 200ms;
@@ -158,7 +170,9 @@ struct LargeReplyHeader {
   std::uint64_t following_bytes = 0;
 };
 
-// The client has taken `byte_count` of its large replies.
+// The client has taken `byte_count` of its large replies. Unless the item's `sequence` is 0, a
+// write with a larger reply than that needs Progress::kNeedsReplyMemory. Release 0.5 ignores the
+// field.
 struct ReplyCredit {
   shard::OriginId origin_id = 0;
   shard::ClientId client_id = 0;

@@ -9,12 +9,13 @@ namespace {
 // A primary that is alive answers within write_timeout, and knows more about the request.
 constexpr Duration kTimeoutMargin = 250ms;
 
-EndpointStreams::Options make_options(const NodeContext& node) {
+EndpointStreams::Options make_options(NodeContext& node) {
   return {.node_name = node.self.name,
           .site = node.self.site,
           .origin_id = generate_random_integer(),
           .request_timeout = node.configuration.server.write_timeout + kTimeoutMargin,
-          .has_local_reads = node.configuration.log.has_local_reads()};
+          .has_local_reads = node.configuration.log.has_local_reads(),
+          .memory_budget = &node.memory_budget};
 }
 
 }  // namespace

@@ -107,6 +107,7 @@ void ShardExecutor::forget_arrival_round() {
 
 Dispatch ShardExecutor::submit_request(const ClientRequest& request) {
   const CommandSpec& spec = *request.spec;
+  reply_guard_.begin_request(request);
   if (spec.handler == nullptr) [[unlikely]] {
     return execute_session_command(request);
   }
@@ -210,11 +211,13 @@ void ShardExecutor::execute_atomically(const shard::Operation& operation,
         reply_bytes > Session::kMaxSmallReplyBytes && session_.must_postpone_large_reply();
     if (is_postponed) [[unlikely]] {
       undo_request();
-    } else if (reply_bytes > shard::kMaxAlwaysStoredReplyBytes &&
-               operation.access == shard::Access::kWrite && transaction.has_requested_write() &&
-               !transaction.must_wait()) [[unlikely]] {
-      ReplyDecision decision = reply_guard_.check_reply(request, reply.get_bytes_since(reply_begin),
-                                                        transaction.get_effects_bytes());
+    } else if (reply_bytes > shard::kMaxAlwaysStoredReplyBytes && !transaction.must_wait())
+        [[unlikely]] {
+      ReplyDecision decision =
+          operation.access == shard::Access::kWrite && transaction.has_requested_write()
+              ? reply_guard_.check_reply(request, reply.get_bytes_since(reply_begin),
+                                         transaction.get_effects_bytes())
+              : reply_guard_.check_read_reply(request);
       is_postponed = decision.must_wait;
       if (is_postponed || decision.refusal) undo_request();
       if (decision.refusal) session_.write_failure(*std::move(decision.refusal));

@@ -26,6 +26,7 @@ class ShardExecutor final : public ShardChannel {
   ClientEnvironment& get_environment() { return environment_; }
   const ClientEnvironment& get_environment() const { return environment_; }
   ReplyGuard& get_reply_guard() { return reply_guard_; }
+  const ReplyGuard& get_reply_guard() const { return reply_guard_; }
 
   // --- For the session ---
 

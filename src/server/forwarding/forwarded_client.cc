@@ -246,6 +246,11 @@ void ForwardedClient::report_script_reads(const ScriptReads& reads) {
 
 // --- Receipts ---
 
+ReplySpace ForwardedClient::check_remote_space(std::size_t reply_bytes) {
+  if (reply_bytes <= get_stream().get_reply_limit_bytes()) return ReplySpace::kAvailable;
+  return reply_bytes <= kReplyWindowBytes ? ReplySpace::kInUse : ReplySpace::kOutOfMemory;
+}
+
 // The writes that full disks still admit must remain small records, unless they remove their reply.
 std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
   return get_port_executor().find_shard()->get_log_space_level() == SpaceLevel::kAvailable

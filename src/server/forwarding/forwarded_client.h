@@ -54,6 +54,10 @@ class ForwardedClient final : public PrimarySession {
   bool is_closing() const override { return has_input_ended_ || is_cancelled(); }
   bool try_reroute_request(shard::Admission admission) override;
   ReplySpace check_reply_space(const ReplySize& size) override { return check_node_space(size); }
+  ReplySpace check_remote_space(std::size_t reply_bytes) override;
+  std::size_t count_undelivered_bytes() const override {
+    return get_output().get_held_bytes() + backlog_bytes_;
+  }
   bool follows_failed_write() const override {
     return acknowledged_end_sequence_ < failed_end_sequence_ ||
            sequences_behind_failed_write_.contains(executing_sequence_);

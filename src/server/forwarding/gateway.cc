@@ -130,7 +130,7 @@ void Gateway::open_stream() {
   stream_number_ = link_->open_stream(
       shard->get_id(), {std::string(context.node_name), std::string(context.site)}, *this);
   bytes_until_probe_ = get_probe_interval_bytes();
-  probed_bytes_ = 0;
+  probed_bytes_ = reply_limit_bytes_ = 0;
   state_ = State::kOpening;
   ++open_count_;
   shard->get_log_session().set_gateway(primary_node_ != context.node_name);
@@ -159,6 +159,7 @@ void Gateway::try_activate_stream() {
   visit_clients([](GatewayClient& client) {
     if (client.has_unresolved_read()) client.wake();
   });
+  report_reply_limit();
   visit_clients(&GatewayClient::handle_stream_start);
   is_interrupted_ = false;
   relays_.handle_stream_start();
@@ -240,6 +241,22 @@ bool Gateway::has_space(SessionIndex index, std::size_t byte_count) {
 void Gateway::set_overloaded(bool is_overloaded) {
   max_request_count_ = is_overloaded ? kMaxOverloadedRequestCount : kMaxForwardedRequestCount;
   if (is_overloaded) visit_clients(&GatewayClient::wake);
+}
+
+// A primary on this node checks the same budget itself.
+void Gateway::report_reply_limit() {
+  const MemoryBudget* const budget = port_.get_context().memory_budget;
+  if (budget == nullptr || !is_active() || get_client_count() == 0 ||
+      primary_node_ == port_.get_context().node_name) {
+    return;
+  }
+  const auto limit_bytes = static_cast<std::uint64_t>(
+      std::max<std::int64_t>(budget->get_available_bytes(MemoryUse::kOutput), 2 * kKiB));
+  if (std::max(limit_bytes, reply_limit_bytes_) / 9 * 8 <=
+      std::min(limit_bytes, reply_limit_bytes_))
+    return;
+  reply_limit_bytes_ = limit_bytes;
+  link_->send_item(stream_number_, {ItemType::kProbe, 0, static_cast<SequenceNumber>(limit_bytes)});
 }
 
 void Gateway::send_probe() {

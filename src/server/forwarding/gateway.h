@@ -48,6 +48,9 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   // On an overloaded worker, long pipelines wait here, where a refusal costs no forwarding.
   // Call this at each tick.
   void set_overloaded(bool is_overloaded);
+  // Tells the primary the size of the largest reply that this node has memory for, if it has
+  // changed.
+  void report_reply_limit();
   void wake_room_waiters() { handle_link_space(); }
 
   std::size_t get_client_count() const { return sessions_.size() - free_indexes_.size(); }
@@ -191,6 +194,7 @@ class Gateway final : public shard::ReceiptListener, public Link::Receiver {
   StreamNumber stream_number_ = 0;
   std::size_t max_request_count_ = kMaxForwardedRequestCount;
   std::int64_t bytes_until_probe_ = 0;
+  std::uint64_t reply_limit_bytes_ = 0;  // The stream has got this last.
   std::uint64_t probed_bytes_ = 0;  // The probes that have not returned cover this much payload.
   std::string primary_node_;        // The stream leads to this node.
   Lsn opened_fence_lsn_ = 0;

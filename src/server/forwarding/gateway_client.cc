@@ -381,7 +381,10 @@ bool GatewayClient::handle_item(const Item& item) {
   // The item is then for an earlier client with this index.
   if (item.sequence < first_sequence_) return true;
   if (item.type == ItemType::kCloseSession) [[unlikely]] {
-    client_.abort();
+    close_connection();
+    return true;
+  }
+  if (is_closed_) [[unlikely]] {
     return true;
   }
   if (item.type == ItemType::kScriptReads) [[unlikely]] {
@@ -418,6 +421,15 @@ bool GatewayClient::handle_item(const Item& item) {
     default:
       return false;
   }
+}
+
+// The replies that have arrived still leave if one of them may have removed data.
+void GatewayClient::close_connection() {
+  if (!client_.holds_removed_data()) return client_.abort();
+  is_closed_ = true;
+  if (received_reply_count_ < requests_.size())
+    withheld_sequence_ = first_sequence_ + received_reply_count_;
+  client_.close_after_replies();
 }
 
 bool GatewayClient::handle_script_reads(const Item& item) {
@@ -530,11 +542,17 @@ bool GatewayClient::handle_reply_part(std::string_view part, std::uint64_t follo
   if (is_discarding_reply_) return true;
   std::string& buffer = received_bytes_.get_tail();
   if (partial_reply_bytes_ == 0) {
+    // A larger reply has not passed the primary's check, so its request has written nothing.
+    const bool is_write = !requests_[received_reply_count_].is_repeatable_read &&
+                          may_ever_fit_reply(get_memory_budget(), part.size() + following_bytes) &&
+                          (requests_[received_reply_count_].may_write ||
+                           part.size() + following_bytes <= kReplyWindowBytes);
+    gateway_.report_reply_limit();
     if (!try_reserve_reply(get_memory_budget(), buffer, part.size(), following_bytes,
-                           requests_[received_reply_count_].may_write)) {
+                           is_write ? ReplyKind::kWrite : get_read_kind())) {
       is_discarding_reply_ = true;
       // Any other request may have had an effect, which an error would deny.
-      if (!requests_[received_reply_count_].is_repeatable_read) client_.abort();
+      if (!requests_[received_reply_count_].is_repeatable_read) close_connection();
       return true;
     }
     wake();  // The connection accounts for the whole reply when it wakes.
@@ -696,7 +714,7 @@ void GatewayClient::handle_primary_loss(const std::string& node) {
 }
 
 void GatewayClient::handle_stream_end() {
-  is_known_to_primary_ = has_sent_end_of_input_ = is_discarding_reply_ = false;
+  is_known_to_primary_ = has_sent_end_of_input_ = is_discarding_reply_ = is_closed_ = false;
   announced_reply_bytes_ = withheld_sequence_ = 0;
   must_send_state_ = true;
   received_bytes_.clear();

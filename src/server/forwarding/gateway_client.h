@@ -146,6 +146,8 @@ class GatewayClient final : public RemoteChannel {
   void withhold_blocking_request();
   void redirect_blocked_request();
   void report_end_of_input();
+  // The first request whose reply has not arrived gets none.
+  void close_connection();
   bool handle_script_reads(const Item& item);
   void send_unblock();
   void handle_blocking(const Item& item);
@@ -177,6 +179,7 @@ class GatewayClient final : public RemoteChannel {
   bool has_sent_end_of_input_ = false;
   bool has_executed_locally_ = false;  // This describes the current turn.
   // If this is set, the reply whose parts are arriving does not fit into the memory.
+  bool is_closed_ = false;  // close_connection() has given up the session on this stream.
   bool is_discarding_reply_ = false;
   // This is the state in which the unanswered requests were authorized, or null if it is outdated.
   std::unique_ptr<SessionState> state_;

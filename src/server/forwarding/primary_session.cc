@@ -104,7 +104,7 @@ ReplySpace PrimarySession::check_node_space(const ReplySize& size) const {
   if (size.reply_bytes <= shard::kMaxOrdinaryReplyBytes) return ReplySpace::kAvailable;
   const PortExecutor& port = get_port_executor();
   const auto data_bytes = static_cast<std::uint64_t>(port.get_context().data_bytes.load());
-  if (port.find_shard()->get_log_space_level() != SpaceLevel::kAvailable &&
+  if (port.find_shard()->get_log_space_level() != SpaceLevel::kAvailable && !size.is_abridged &&
       size.reply_bytes > std::max(kUnreservedReplyBytes, data_bytes / kDataBytesPerReplyByte)) {
     return ReplySpace::kOutOfLogSpace;
   }

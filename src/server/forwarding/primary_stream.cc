@@ -144,6 +144,7 @@ bool PrimaryStream::handle_item(const Item& item) {
   }
   if (!is_open_ || item.session_index > kMaxSessionIndex) return false;
   if (item.type == ItemType::kProbe) [[unlikely]] {
+    if (item.sequence != 0) reply_limit_bytes_ = item.sequence;
     send_item({.type = ItemType::kProbe, .value = item.value});
     return true;
   }

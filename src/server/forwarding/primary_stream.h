@@ -36,6 +36,8 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   void send_ordering_lsn(Lsn lsn);
   const std::string& get_site() const { return request_.site; }
   bool is_remote() const;
+  // The gateway's node has last had memory for a reply of this size.
+  std::uint64_t get_reply_limit_bytes() const { return reply_limit_bytes_; }
 
   // --- For the gateway of the same copy ---
 
@@ -104,6 +106,7 @@ class PrimaryStream final : public Link::Receiver, private shard::CommitTracker:
   bool is_open_ = false;
   Lsn reported_commit_lsn_ = 0;
   Lsn offered_lsn_ = 0;
+  std::uint64_t reply_limit_bytes_ = UINT64_MAX;
   std::uint64_t announcement_number_ =
       0;  // The holders wait for the end of this one, unless it is 0.
   std::string offer_buffer_;

@@ -78,7 +78,10 @@ enum class ItemType : std::uint8_t {
   kEvent,   // `payload` is the Message of a keyspace event.
 
   // --- From the gateway ---
-  kProbe,       // It follows `value` bytes of payload. The primary returns it.
+  // It follows `value` bytes of payload. The primary returns it. Unless `sequence` is 0, the
+  // gateway
+  // has memory for a reply of that size, which release 0.5 ignores.
+  kProbe,
   kEndOfInput,  // The client has closed its connection, or at least its sending side.
 
   // --- From the primary, to a gateway that has asked for it ---

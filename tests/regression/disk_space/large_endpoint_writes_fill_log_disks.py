@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from regression.scenario import IS_CONTROL, Cluster, Connection, Router, poll_until, run_main
 from regression.support.queue_helpers import get_endpoint
 
-KNOWN_ISSUE = "large endpoint writes fill log disks"
 IS_SOAK = True
 HASH_TAGS = ["b", "c", "d", "a"]  # The tag at index i belongs to shard i of 4.
 

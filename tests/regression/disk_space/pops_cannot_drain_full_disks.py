@@ -12,9 +12,7 @@ from regression.scenario import IS_CONTROL, Connection, ErrorReply, HealthyClust
 from regression.support.cluster_helpers import call_checked
 from regression.support.cross_shard import find_tag
 
-KNOWN_ISSUE = "A pop logs its element, which uses up what a shard may log on full disks"
-# Whether the next snapshot fits depends on when the last one was taken.
-IS_RACE_DEPENDENT = True
+IS_SOAK = True
 ELEMENT_BYTES = 900_000
 FILL_REFUSAL_DURATION_S = 2
 POP_REFUSAL_DURATION_S = 10

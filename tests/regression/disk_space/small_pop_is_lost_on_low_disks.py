@@ -19,7 +19,6 @@ from regression.support.queue_helpers import (
     read_queue_length,
 )
 
-KNOWN_ISSUE = "small pop is lost on low disks"
 IS_SOAK = True
 ELEMENT_COUNT = 20_000
 

@@ -19,7 +19,6 @@ from regression.support.queue_helpers import (
     read_queue_length,
 )
 
-KNOWN_ISSUE = "large pop is lost in failover"
 IS_SOAK = True
 
 

@@ -16,7 +16,6 @@ from regression.support.queue_helpers import (
     read_queue_length,
 )
 
-KNOWN_ISSUE = "large pop is lost in slot move"
 IS_SOAK = True
 ELEMENT_COUNT = 6
 

@@ -12,7 +12,6 @@ import time
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_keelkv, run_main
 
-KNOWN_ISSUE = "slot move expires origin at once"
 IS_SOAK = True
 DURATION_S = 45
 

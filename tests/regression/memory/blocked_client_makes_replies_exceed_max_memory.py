@@ -23,7 +23,6 @@ from regression.support.load_helpers import (
     read_memory_mib,
 )
 
-KNOWN_ISSUE = "blocked client makes replies exceed max memory"
 IS_SOAK = True
 MAX_MEMORY_MIB = 256
 VALUE_BYTES = 250_000

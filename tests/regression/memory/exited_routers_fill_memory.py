@@ -21,7 +21,6 @@ from regression.support.load_helpers import (
     read_memory_mib,
 )
 
-KNOWN_ISSUE = "exited routers fill memory"
 IS_SOAK = True
 MAX_MEMORY_MIB = 128
 JOB_COUNT = 200

@@ -10,7 +10,7 @@ from regression.scenario import IS_CONTROL, Connection, HealthyCluster, run_main
 from regression.support.cluster_helpers import call_checked
 from regression.support.cross_shard import fill_shard, find_tag
 
-KNOWN_ISSUE = "An endpoint holds a whole reply before it sends it, and otherwise disconnects"
+IS_SOAK = True
 ELEMENT = "x" * 40_000_000
 SETTINGS = ("data_nodes.max_memory=384MiB", "server.write_timeout=20s")
 

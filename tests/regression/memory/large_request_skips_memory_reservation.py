@@ -12,7 +12,6 @@ import os
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 from regression.support.queue_helpers import get_endpoint, get_site_address, read_peak_resident_mib
 
-KNOWN_ISSUE = "large request skips memory reservation"
 IS_SOAK = True
 MAX_RESIDENT_MIB = 256 * 110 // 100
 

@@ -9,7 +9,6 @@ import contextlib
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 from regression.support.queue_helpers import get_router_address
 
-KNOWN_ISSUE = "oversized request gets uncertain"
 IS_SOAK = True
 
 

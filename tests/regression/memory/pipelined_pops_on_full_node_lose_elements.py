@@ -18,7 +18,6 @@ from regression.support.queue_helpers import (
     read_queue_length,
 )
 
-KNOWN_ISSUE = "pipelined pops on full node lose elements"
 IS_SOAK = True
 CLIENT_COUNT, PIPELINE_LENGTH, ELEMENT_BYTES = 8, 50, 100_000
 PIPELINE = (

@@ -17,7 +17,6 @@ from regression.support.queue_helpers import (
     read_queue_length,
 )
 
-KNOWN_ISSUE = "pop on full node loses elements"
 IS_SOAK = True
 ELEMENT_COUNT = 3000
 

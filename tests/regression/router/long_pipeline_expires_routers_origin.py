@@ -16,8 +16,6 @@ import threading
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, run_main
 from regression.support.router_helpers import RouterProcess, encode_request, get_endpoint
 
-KNOWN_ISSUE = "long pipeline expires routers origin"
-IS_RACE_DEPENDENT = True
 IS_SOAK = True
 PIPELINE_LENGTH = 20_000
 BATCH_SIZE, BATCH_COUNT, POPPER_COUNT = 200, 500, 4

@@ -28,7 +28,6 @@ from regression.support.router_helpers import (
     get_endpoint,
 )
 
-KNOWN_ISSUE = "long pipeline makes failover lose pops"
 IS_SOAK = True
 QUEUE_KEY, ELEMENT = "{a}queue", "x" * 2000
 BATCH_SIZE, BATCH_COUNT = 100, 120

@@ -264,6 +264,15 @@ TEST_F(EndpointChannelTest, ReadThatTwoStoppedNodesHadIsNotResent) {
   EXPECT_THAT(list_requests(0), IsEmpty());
 }
 
+TEST_F(EndpointChannelTest, AbortOnOneShardKeepsThePoppedElementOfAnother) {
+  client_.send_commands({"LPOP a", "GET b", "GET c"});
+  get_stream(0).send_progress(Progress::kAborted);
+  EXPECT_THAT(client_.take_replies(), IsEmpty());
+  get_stream(1).send_reply("+element", /*has_record=*/true);
+  EXPECT_THAT(client_.take_replies(), ElementsAre("element", "UNAVAILABLE", "UNAVAILABLE"));
+  EXPECT_TRUE(client_.connection.is_closed());
+}
+
 TEST_F(EndpointChannelTest, AcknowledgementPassesABlockedRequest) {
   ScriptedEndpoint::Client consumer(endpoint_);
   consumer.send_commands({"BLPOP a 0"});
@@ -494,9 +503,11 @@ TEST_F(RoutedChannelTest, ShardMayForgetARouterThatHasLeft) {
   client.reset();
   endpoint_.get_streams().handle_worker_tick(/*is_overloaded=*/false);
   EXPECT_THAT(get_stream(0).contexts, SizeIs(1));
-  origin.reset();
+  origin->acknowledgement.end_stamp = 7;
+  origin->has_ended = true;
   endpoint_.get_streams().handle_worker_tick(/*is_overloaded=*/false);
   EXPECT_THAT(get_stream(0).contexts, IsEmpty());
+  EXPECT_EQ(get_stream(0).acknowledgement.end_stamp, 7);
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ class TestEndpoint final : private EndpointStream::Listener {
   bool has_ended = false;
   bool has_record = false;
   bool is_output_full = false;
+  Outcome reply_memory_answer = Outcome::kExecuted;
 
  private:
   void handle_stream_open() override {}
@@ -60,9 +61,13 @@ class TestEndpoint final : private EndpointStream::Listener {
     if (reply.messages != nullptr) messages.push_back(reply.messages->front().payload);
     return !is_output_full;
   }
-  void handle_reply_part(RequestTag tag, std::string_view part,
-                         std::uint64_t /*following_bytes*/) override {
+  void handle_reply_part(RequestTag tag, std::string_view part, std::uint64_t /*following_bytes*/,
+                         bool /*has_record*/) override {
     parts_[tag] += part;
+  }
+  std::optional<Outcome> reserve_reply(RequestTag /*tag*/,
+                                       const ReplyMemoryRequest& /*request*/) override {
+    return reply_memory_answer;
   }
   void handle_progress(RequestTag tag, Progress new_progress,
                        std::string_view resolved_request) override {
@@ -224,6 +229,21 @@ TEST_P(EndpointStreamTest, ReplyWaitsForItsCommit) {
   EXPECT_TRUE(endpoint_->has_record);
   EXPECT_THAT(execute({{1, {"EXISTS", "k"}}}), ElementsAre("1 :1"));
   EXPECT_FALSE(endpoint_->has_record);
+}
+
+TEST_P(EndpointStreamTest, LargePopCommitsOnlyIfTheEndpointHasMemoryForItsReply) {
+  execute({{1, {"RPUSH", "k", std::string(3 * kMiB, 'x')}}});
+  const auto pop_element = [this](Outcome answer) {
+    endpoint_->reply_memory_answer = answer;
+    std::vector<std::string> replies = execute({{1, {"BLPOP", "k", "0"}}});
+    for (int count = 0; count < 100 && replies.empty(); ++count) {
+      node_.copy.advance_time(shard::Shard::kTickInterval);
+      replies = run_until_idle();
+    }
+    return replies;
+  };
+  EXPECT_THAT(pop_element(Outcome::kOutOfSpace), ElementsAre(StartsWith("1 -OOM")));
+  EXPECT_THAT(pop_element(Outcome::kExecuted), ElementsAre("1 3145751 bytes"));
 }
 
 TEST_P(EndpointStreamTest, SingleReadWaitsForNoOtherClientsWrite) {

@@ -54,13 +54,20 @@ class TestPath final : private OutcomeRecorder::Owner, private ReplyGate::Owner,
   }
 
   void write(const RequestIdentity& request, const std::string& reply) {
+    write(request, reply, [&](store::Transaction& transaction) {
+      store::Key key = transaction.open_token(request.slot, "key");
+      transaction.set_string(key, std::to_string(request.stamp));
+    });
+  }
+
+  void write(const RequestIdentity& request, const std::string& reply,
+             absl::FunctionRef<void(store::Transaction&)> change_data) {
     ASSERT_EQ(check(request).verdict, Verdict::kExecute);
     request_ = request;
     const Operation operation{Access::kWrite, request.slot};
     ASSERT_EQ(copy_.shard.admit(gate_, operation), Admission::kExecute);
     copy_.shard.execute(gate_, operation, [&](store::Transaction& transaction) {
-      store::Key key = transaction.open_token(request.slot, "key");
-      transaction.set_string(key, std::to_string(request.stamp));
+      change_data(transaction);
       gate_.get_buffer() += reply;
     });
   }
@@ -430,12 +437,13 @@ TEST_F(OutcomesTest, StampFarInTheFutureIsRefusedAndLeavesTheHorizon) {
   EXPECT_EQ(TestPath(copy_, {0, 2}).check(make_request(1)).verdict, Verdict::kExecute);
 }
 
-TEST_F(OutcomesTest, OriginThatNeverAcknowledgesIsForgottenWithoutHarmToOthers) {
+TEST_F(OutcomesTest, OriginThatNeverAcknowledgesIsRefusedWithoutHarmToOthers) {
   TestPath other(copy_, {0, 1}, kOriginId + 1);
   TestPath path(copy_, {0, 1});
   const std::string reply(250, 'x');
   Stamp offset = 0;
-  while (!path.has_ended) {
+  while (path.check(make_request(offset + 1)).verdict != Verdict::kTableFull) {
+    ASSERT_FALSE(path.has_ended);
     for (int count = 0; count < 1000; ++count) path.write(make_request(++offset), reply);
     other.recorder.acknowledge({.end_stamp = kFirstStamp + offset});
     other.write(make_request(offset), reply);
@@ -444,9 +452,56 @@ TEST_F(OutcomesTest, OriginThatNeverAcknowledgesIsForgottenWithoutHarmToOthers) 
     session_.commit();
     copy_.advance_time(50ms);
   }
-  EXPECT_EQ(TestPath(copy_, {0, 2}).resend(make_resend(offset)), kUncertain);
+  advance_time(copy_, 1min);
+  other.write(make_request(offset + 1), reply);
+  {
+    TestPath next(copy_, {0, 2});
+    EXPECT_EQ(next.resend(make_resend(1)), reply);
+    EXPECT_EQ(next.resend(make_resend(offset)), reply);
+  }
+  advance_time(copy_, 20s);
   EXPECT_EQ(TestPath(copy_, {0, 2}, kOriginId + 1).resend(make_resend(offset)), reply);
   EXPECT_LT(get_table().get_reply_bytes(), kKiB);
+}
+
+TEST_F(OutcomesTest, MemoryBoundsTheRepliesAndOnlyOriginsWithoutAStreamExpire) {
+  copy_.max_stored_reply_bytes = kMiB;
+  const std::string reply(300 * kKiB, 'x');
+  const auto fill_table = [&](TestPath& path) {
+    for (Stamp offset = 1;; ++offset) {
+      const RequestIdentity request = make_request(offset, kSlot, /*client_id=*/offset);
+      path.check(request);
+      if (!path.recorder.has_reply_memory(request)) return offset - 1;
+      path.write(request, reply);
+      session_.commit();
+    }
+  };
+  {
+    TestPath crashed(copy_, {0, 1}, kOriginId + 1);
+    EXPECT_EQ(fill_table(crashed), 4);
+  }
+  TestPath path(copy_, {0, 1});
+  EXPECT_EQ(fill_table(path), 3);
+  advance_time(copy_, 10s);
+  EXPECT_EQ(get_table().get_origin_count(), 2);
+  advance_time(copy_, 10s);
+  EXPECT_EQ(get_table().get_origin_count(), 1);
+  EXPECT_TRUE(path.recorder.has_reply_memory(make_request(4, kSlot, /*client_id=*/4)));
+  // This client has yet to acknowledge its last reply.
+  EXPECT_FALSE(path.recorder.has_reply_memory(make_request(4, kSlot, /*client_id=*/3)));
+  EXPECT_TRUE(TestPath(copy_, {0, 2}).resend(make_resend(1)) == reply);
+}
+
+TEST_F(OutcomesTest, OriginWhoseStreamAnImportEndsKeepsItsReplies) {
+  ScriptedCopy target(1, {{kSlotCount - 1, kSlotCount - 1}});
+  target.session->become_leader();
+  TestPath older(target, {0, 1});
+  older.write(make_request(1, kSlotCount - 1), "target");
+  TestPath(copy_, {0, 2}).write(make_request(2), "source");
+  move_slot(copy_, target, 1);
+  ASSERT_TRUE(older.has_ended);
+  advance_time(target, 1min);
+  EXPECT_EQ(TestPath(target, {0, 3}).resend(make_resend(2)), "source");
 }
 
 TEST_F(OutcomesTest, ReplicaAndSnapshotHaveThePrimarysTable) {
@@ -475,6 +530,55 @@ TEST_F(OutcomesTest, ReplicaAndSnapshotHaveThePrimarysTable) {
   TestPath second(replica, {0, 2});
   EXPECT_EQ(second.resend(make_resend(1)), "read");
   EXPECT_EQ(second.resend(make_resend(3)), "two");
+}
+
+TEST_F(OutcomesTest, ReplicaRestoresTheRemovedElementsThatFullDisksDoNotLog) {
+  ScriptedCopy replica;
+  replica.session->announce_leader("other");
+  TestPath path(copy_, {0, 1});
+  path.reply_storage = ReplyStorage::kAlways;
+  const auto make_element = [](char letter) { return std::string(10 * kKiB, letter); };
+  Stamp offset = 0;
+  const auto change_key = [&](std::string_view name, std::string_view letters, auto change) {
+    std::string reply = "*";
+    for (const char letter : letters) reply += "$\r\n" + make_element(letter) + "\r\n";
+    path.write(make_request(++offset), reply, [&](store::Transaction& transaction) {
+      store::Key key = transaction.open(name);
+      change(transaction, key);
+    });
+  };
+  for (const char letter : std::string_view("abcde")) {
+    const std::string element = make_element(letter);
+    change_key("list", "", [&](auto& transaction, store::Key& key) {
+      transaction.push_element(key, store::ListEnd::kBack, element);
+    });
+    change_key("set", "", [&](auto& transaction, store::Key& key) {
+      transaction.set_score(key, element, letter);
+    });
+    change_key("string", "",
+               [&](auto& transaction, store::Key& key) { transaction.set_string(key, element); });
+  }
+  replica.session->deliver(path.committed_records, false);
+  replica.session->deliver(session_.commit(), false);
+
+  session_.status.space_level = SpaceLevel::kLow;
+  // The first index, the count and the returned elements: from the front, the back and the rest.
+  for (const auto& [index, count, letters] :
+       {std::tuple(0UZ, 1UZ, "a"), std::tuple(2UZ, 2UZ, "ed"), std::tuple(0UZ, 2UZ, "bc")}) {
+    change_key("list", letters, [&](auto& transaction, store::Key& key) {
+      transaction.remove_elements(key, index, count);
+    });
+    change_key("set", letters, [&](auto& transaction, store::Key& key) {
+      transaction.remove_ranks(key, index, count);
+    });
+  }
+  change_key("string", "e",
+             [](auto& transaction, store::Key& key) { transaction.delete_key(key); });
+  const std::vector<std::string> records = session_.commit();
+  for (const std::string& record : records) EXPECT_LT(record.size(), 100);
+  replica.session->deliver(records, false);
+  EXPECT_GT(get_table().get_reply_bytes(), 110 * kKiB);
+  EXPECT_TRUE(replica.shard.get_outcomes().encode_state() == get_table().encode_state());
 }
 
 TEST_F(OutcomesTest, MalformedRecordsAreReportedAsCorruption) {

@@ -153,6 +153,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   bool is_step_due = false;
   int rollback_count = 0;
   std::uint64_t import_headroom_bytes = UINT64_MAX;
+  std::uint64_t max_stored_reply_bytes = kGiB;
   std::optional<Lsn> requested_snapshot_lsn;
   std::deque<std::string> sent_messages;
   // If this is set, background tasks are added to it instead of running at once.
@@ -164,6 +165,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   MonotonicTime read_monotonic_clock() override { return now; }
   UnixMilliseconds read_wall_clock() override { return now.time_since_epoch() / 1ms; }
   std::uint64_t get_import_headroom_bytes() const override { return import_headroom_bytes; }
+  std::uint64_t get_max_stored_reply_bytes() const override { return max_stored_reply_bytes; }
   void handle_state_change() override {}
   void handle_rollback() override { ++rollback_count; }
   void schedule_background_work() override {}
