@@ -10,7 +10,7 @@ import pytest
 from harness import ENDPOINT_KINDS, KEELKV, SITES, Connection, ReplyError, wait_until
 from harness.paths import RELEASED_KEELKV
 
-pytestmark = [pytest.mark.soak, pytest.mark.prefers_memory]
+pytestmark = pytest.mark.prefers_memory
 
 PREVIOUS_KEELKV = RELEASED_KEELKV["0.5.0"]
 SETTINGS = {"server.write_timeout": "20s"}

@@ -21,7 +21,6 @@ from regression.support.operator_helpers import (
     run_backup_once,
 )
 
-IS_SOAK = True
 BLOCK = [
     ("MULTI",),
     ("IDEMPOTENT", "{buyer}trade"),

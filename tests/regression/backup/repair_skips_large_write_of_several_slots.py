@@ -24,7 +24,6 @@ from regression.support.operator_helpers import (
     run_backup_once,
 )
 
-IS_SOAK = True
 HASH_TAG = "player:1"
 GOLD_KEY = f"{{{HASH_TAG}}}gold"
 

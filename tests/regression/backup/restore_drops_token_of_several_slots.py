@@ -19,7 +19,6 @@ from regression.support.operator_helpers import (
     run_backup_once,
 )
 
-IS_SOAK = True
 BOARD_PREFIX = "{player:1}" if IS_CONTROL else ""
 BLOCK = [
     ("MULTI",),

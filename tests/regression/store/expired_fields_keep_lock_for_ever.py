@@ -14,7 +14,6 @@ from regression.scenario import IS_CONTROL, run_keelkv, run_main
 from regression.support.cluster_helpers import SmallCluster, call_checked
 from regression.support.cross_shard import connect_to_endpoint, find_tag
 
-IS_SOAK = True
 FIELD_COUNT = 5000
 SCRIPT = """
 redis.call('INCR', KEYS[1])

@@ -10,7 +10,6 @@ from regression.scenario import IS_CONTROL, run_main
 from regression.support.cluster_helpers import SmallCluster, call_checked
 from regression.support.cross_shard import connect_to_endpoint, find_tag
 
-IS_SOAK = True
 ELEMENT = "x" * (20 if IS_CONTROL else 2000)
 COPY_SCRIPT = "return redis.call('COPY', KEYS[1], KEYS[2])"
 

@@ -7,7 +7,6 @@ from regression.scenario import IS_CONTROL, run_main
 from regression.support.cluster_helpers import SmallCluster, call_checked
 from regression.support.cross_shard import connect_to_endpoint, find_tag
 
-IS_SOAK = True
 SCRIPT = "redis.call('SET', KEYS[2], redis.call('GET', KEYS[1])) return redis.call('INCR', KEYS[3])"
 
 

@@ -9,8 +9,6 @@ from regression.scenario import IS_CONTROL, ErrorReply, SetupError, run_main
 from regression.support.cluster_helpers import SmallCluster, call_checked
 from regression.support.cross_shard import connect_to_endpoint, fill_shard, find_tag
 
-IS_SOAK = True
-
 
 def use_up_margin(client, tag):
     for batch_index in range(1000):
