@@ -9,6 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from harness.machine_image import find_shared_memory_path, restore_shared_memory
 from harness.paths import find_memory_directory
 from regression.scenario import (
     NO_REPLY,
@@ -52,8 +53,7 @@ class LogCluster(HealthyCluster):
         return Path(self.directory) / name
 
     def find_proof_path(self, name):
-        mappings = Path(f"/proc/{self.get_node(name)['pid']}/maps").read_text()
-        return Path(re.findall(r"/dev/shm/keelkv-restart-proof\S+", mappings)[0])
+        return find_shared_memory_path(self.get_node(name)["pid"])
 
     def move_primary(self, name):
         def request_failover():
@@ -269,7 +269,7 @@ class MachineImage:
 
     def restore_disk_and_memory(self):
         self.restore_disk()
-        self.proof_path.write_bytes(self.proof)
+        restore_shared_memory(self.proof_path, self.proof)
 
 
 def prefer_memory_file_system():

@@ -15,16 +15,12 @@ import sys
 import time
 from pathlib import Path
 
+from harness.machine_image import find_shared_memory_path, restore_shared_memory
 from regression.log.log_faults import LogCluster
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 from regression.support.cluster_helpers import Clocks
 
 SITE_NODES = ("log-b1", "data-b1")
-
-
-def list_shared_memory_paths(cluster, name):
-    mappings = Path(f"/proc/{cluster.get_node(name)['pid']}/maps").read_text()
-    return set(map(Path, re.findall(r"/dev/shm/keelkv-(?:restart-proof|witness)\S+", mappings)))
 
 
 def assign_one_machine_per_site(cluster):
@@ -44,7 +40,7 @@ def main():
         cluster.write_keys("old", 10)
         cluster.wait_until_replicated()
         time.sleep(2)
-        paths = [path for name in SITE_NODES for path in list_shared_memory_paths(cluster, name)]
+        paths = [find_shared_memory_path(cluster.get_node(name)["pid"]) for name in SITE_NODES]
         cluster.run_local("kill", "b")
         image_time = time.monotonic()
         memory_images = {path: path.read_bytes() for path in paths}
@@ -63,7 +59,7 @@ def main():
                 shutil.rmtree(directory)
                 shutil.copytree(directory.with_suffix(".image"), directory)
             for path, content in memory_images.items():
-                path.write_bytes(content)
+                restore_shared_memory(path, content)
             image_age_s = time.monotonic() - image_time
             for name in SITE_NODES:
                 clocks.get_clocks(name).elapsed.shift_by(-image_age_s)

@@ -1,9 +1,9 @@
 """Helpers for the scripts about reverted log machines and forced recoveries."""
 
-import re
 import shutil
 from pathlib import Path
 
+from harness.machine_image import find_shared_memory_path, restore_shared_memory
 from regression.scenario import Router, SetupError, wait_until
 
 
@@ -11,14 +11,7 @@ class MachineImage:
     """Holds the directory and the shared memory of the running log node `node_name`."""
 
     def __init__(self, cluster, node_name):
-        maps_path = Path(f"/proc/{cluster.get_nodes(name=node_name)[0]['pid']}/maps")
-
-        def find_proof_path():
-            # A log node briefly maps the proofs of other nodes too.
-            paths = set(re.findall(r"/dev/shm/keelkv-restart-proof\S+", maps_path.read_text()))
-            return Path(paths.pop()) if len(paths) == 1 else None
-
-        self.proof_path = wait_until(find_proof_path, 30, f"{node_name} to map exactly one proof")
+        self.proof_path = find_shared_memory_path(cluster.get_nodes(name=node_name)[0]["pid"])
         self.directory = Path(cluster.directory, node_name)
         self.image_directory = Path(cluster.directory, f"{node_name}-image")
         cluster.run_local("pause", node_name)
@@ -29,7 +22,7 @@ class MachineImage:
     def restore_machine(self):
         shutil.rmtree(self.directory)
         self.image_directory.rename(self.directory)
-        self.proof_path.write_bytes(self.proof_bytes)
+        restore_shared_memory(self.proof_path, self.proof_bytes)
 
 
 def get_address_by_site(cluster):
