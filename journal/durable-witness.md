@@ -1,5 +1,7 @@
 # Data nodes remember their logs across a restart
 
+[witness-hides-restored-machine.md](witness-hides-restored-machine.md) removes the evidence that allows an election, so the third case below waits again.
+
 ## The problem
 
 The defenses against a [reverted member](lost-commits.md) lived in the memory of running copies, so a restart of the data nodes erased them. That had three effects:

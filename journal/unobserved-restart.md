@@ -1,6 +1,6 @@
 # A reverted member elected a log without acknowledged writes
 
-[durable-witness.md](durable-witness.md) supersedes the wait after all processes are killed.
+Release 0.5 dropped the wait after all processes are killed, and [witness-hides-restored-machine.md](witness-hides-restored-machine.md) restores it.
 
 Found by an independent model tester of the log and forced recovery; it was a documented limit.
 

@@ -15,9 +15,7 @@ typedef Member {
   bool has_leader = true; /* LogStatus::leader_epoch is not 0. */
   bool is_damaged;
   byte length;            /* It stands for the synced journal sequence too. */
-  byte clock;             /* The elapsed-time clock, in ticks. */
-  byte active_time;       /* RestartProof::active_time_ns */
-  byte previous_stop_time
+  byte clock              /* The elapsed-time clock, in ticks. */
 };
 
 typedef Copy {
@@ -26,15 +24,12 @@ typedef Copy {
   bool is_observed[2];
   byte applied_length;
   byte sync_mark;      /* Of B. */
-  byte answer_time;    /* The clock of B in its last answer. */
   byte unobserved_end; /* Of C. */
-  /* The witness also keeps sync_mark and answer_time. */
+  /* The witness also keeps sync_mark. */
   byte earlier_commit;
-  bool has_earlier_observation;
   /* Only the property reads these. A lost witness clears them. */
   byte seen_commit;
-  byte seen_length;    /* Of B. */
-  byte stop_mark       /* 1 + the active_time of B when the copy last stopped observing it. */
+  byte seen_length     /* Of B. */
 };
 
 Member members[2];
@@ -73,28 +68,6 @@ hidden byte is_covered;
 #define LOOKS_RESTARTED (!members[B].has_leader || HAS_MISSED_TIME)
 #endif
 
-#ifdef BUG_IGNORE_STOP_TIME
-#define HAS_STOPPED_IN_TIME true
-#else
-#define HAS_STOPPED_IN_TIME (members[B].previous_stop_time == copies[c].answer_time)
-#endif
-
-/* A copy on the machine of B sees the missed time only in the clock of A. */
-#ifdef BUG_IGNORE_MISSED_TIME_OF_WITNESS
-#define HAVE_CLOCKS_AGREED true
-#elif defined(BUG_CONFIRM_CLOCK_WITHIN_SITE) && defined(SHARED_MACHINE)
-#define HAVE_CLOCKS_AGREED (c == 0 || !IS_CLOCK_BEHIND)
-#else
-#define HAVE_CLOCKS_AGREED !IS_CLOCK_BEHIND
-#endif
-#define HAS_OBSERVED_STOP (!members[B].has_leader && HAS_STOPPED_IN_TIME && HAVE_CLOCKS_AGREED)
-
-#ifdef BUG_WITNESS_UNOBSERVED_MEMBER
-#define MAY_STORE_OBSERVATION(copy) true
-#else
-#define MAY_STORE_OBSERVATION(copy) copy.is_observed[B]
-#endif
-
 /* Every running copy exchanges a Watch, a status and a clock reading with what it reaches. */
 inline exchange_watches() {
   for (c : 0 .. COPIES - 1) {
@@ -104,13 +77,7 @@ inline exchange_watches() {
       members[B].is_damaged = members[B].is_damaged || copies[c].sync_mark > members[B].length;
 #endif
       copies[c].sync_mark = MAX(copies[c].sync_mark, members[B].length);
-      copies[c].seen_length = MAX(copies[c].seen_length, members[B].length);
-      if
-      :: copies[c].has_earlier_observation && HAS_OBSERVED_STOP -> copies[c].is_observed[B] = true
-      :: else
-      fi;
-      copies[c].has_earlier_observation = false;
-      copies[c].answer_time = members[B].clock
+      copies[c].seen_length = MAX(copies[c].seen_length, members[B].length)
     :: else
     fi;
 #ifndef BUG_IGNORE_UNOBSERVED_RECORDS
@@ -136,19 +103,14 @@ inline copy_member(destination, source) {
   destination.is_running = source.is_running;
   destination.has_leader = source.has_leader;
   destination.length = source.length;
-  destination.clock = source.clock;
-  destination.active_time = source.active_time;
-  destination.previous_stop_time = source.previous_stop_time
+  destination.clock = source.clock
 }
 
 inline copy_witness(destination, source) {
   destination.sync_mark = source.sync_mark;
-  destination.answer_time = source.answer_time;
   destination.earlier_commit = source.earlier_commit;
-  destination.has_earlier_observation = source.has_earlier_observation;
   destination.seen_commit = source.seen_commit;
-  destination.seen_length = source.seen_length;
-  destination.stop_mark = source.stop_mark
+  destination.seen_length = source.seen_length
 }
 
 #ifdef SHARED_MACHINE
@@ -189,16 +151,13 @@ inline revert_member(advances_clock, resumes_process) {
   has_resumed = resumes_process;
   copy_member(members[B], image);
   members[B].is_running = resumes_process;
-  members[B].clock = (advances_clock -> now : image.clock);
-  members[B].active_time = (resumes_process -> members[B].clock : image.active_time)
+  members[B].clock = (advances_clock -> now : image.clock)
 }
 
 inline stop_copy(copy, keeps_witness) {
   fault_count < FAULTS && copy.is_running -> fault_count++;
   copy.is_running = false;
   copy.earlier_commit = MAX(copy.earlier_commit, copy.applied_length);
-  copy.has_earlier_observation = MAY_STORE_OBSERVATION(copy) && copy.unobserved_end <= copy.earlier_commit;
-  copy.stop_mark = (copy.is_observed[B] && !is_reverted -> 1 + members[B].active_time : copy.stop_mark);
 #ifdef BUG_FORGET_WITNESSED_SYNC_MARK
   copy.sync_mark = 0;
 #endif
@@ -207,17 +166,17 @@ inline stop_copy(copy, keeps_witness) {
 #endif
   copy.applied_length = 0;
   copy.unobserved_end = 0;
+#ifndef BUG_RESUME_WITNESSED_OBSERVATION
   copy.is_observed[B] = false;
+#endif
   copy.is_observed[C] = false;
   if
   :: !keeps_witness ->
-    copy.has_earlier_observation = false;
+    copy.is_observed[B] = false;
     copy.earlier_commit = 0;
     copy.sync_mark = 0;
-    copy.answer_time = 0;
     copy.seen_commit = 0;
-    copy.seen_length = 0;
-    copy.stop_mark = 0
+    copy.seen_length = 0
   :: else
   fi
 }
@@ -230,10 +189,8 @@ inline check_election(candidate) {
 #ifndef BUG_ELECT_WITHOUT_SLOW_MEMBER
   known_commit = (IS_CONNECTED(candidate, C) -> MAX(known_commit, members[C].length) : known_commit);
 #endif
-  /* The guarantees cover a revert that a clock shows, and one that restarts the process from
-   * another state than the one in which the candidate's witness has left it. */
-  is_covered = IS_CLOCK_BEHIND || IS_CONNECTED(candidate, C) ||
-               (!has_resumed && copies[candidate].stop_mark != 1 + image.active_time);
+  /* The guarantees cover a revert that a clock shows, and one that restarts the process. */
+  is_covered = IS_CLOCK_BEHIND || IS_CONNECTED(candidate, C) || !has_resumed;
   for (c : 0 .. COPIES - 1) {
     if
     :: copies[c].is_running ->
@@ -302,8 +259,6 @@ end:
   :: d_step {
       !members[member].is_running -> members[member].is_running = true;
       members[member].has_leader = false;
-      members[member].previous_stop_time = members[member].active_time;
-      members[member].active_time = members[member].clock;
       exchange_watches()
     }
   od
@@ -318,7 +273,6 @@ end:
   :: d_step {
       now < TICKS -> now++;
       members[B].clock++;
-      members[B].active_time = (members[B].is_running -> members[B].clock : members[B].active_time);
       exchange_watches()
     }
   :: d_step {

@@ -31,10 +31,7 @@ KEELKV_MAP_STRUCT(log::Manifest, Manifest, identity, checkpoint_number, sequence
                   journal_offset, logs, quarantined_logs, cluster_version, cluster_id,
                   max_lease_duration, tracks_cluster_id);
 
-KEELKV_MAP_STRUCT(log::ClockReading, ClockReading, request_time, incarnation, node_time, unix_time,
-                  machine_id);
-KEELKV_MAP_STRUCT(log::Observation, Observation, reading, arrival_time);
-KEELKV_MAP_STRUCT(log::WitnessedMember, WitnessedMember, node_name, sync_mark, observation);
+KEELKV_MAP_STRUCT(log::WitnessedMember, WitnessedMember, node_name, sync_mark);
 KEELKV_MAP_STRUCT(log::WitnessRecord, WitnessRecord, shard_id, cluster_id, commit, members);
 KEELKV_MAP_STRUCT(log::WitnessFile, WitnessFile, node_name, sequence, records);
 

@@ -32,7 +32,7 @@ KEELKV_MAP_STRUCT(log::LogStatus, LogStatus, incarnation, sequence, exists, stat
                   snapshot, commit_lsn, size_bytes, lease, leader_epoch, leader_name,
                   successor_name, latest_commit, synced_sequence, tie_breaker, space_level,
                   watcher_epoch, cluster_id, is_snapshot_corrupt, has_explicit_machine, shard_time,
-                  acknowledged_end, previous_stop_time, witnessed_commit);
+                  acknowledged_end, witnessed_commit);
 KEELKV_MAP_STRUCT(log::StatusRequest, StatusRequest, request_id, is_identity_check);
 KEELKV_MAP_STRUCT(log::StatusResult, StatusResult, request_id, status, node_time,
                   is_cluster_id_required);

@@ -62,17 +62,6 @@ def test_everything_is_killed(start_cluster, start_load):
 
 
 @pytest.mark.parametrize("lost_site", SITES)
-def test_everything_is_killed_and_two_sites_return(start_cluster, start_load, lost_site):
-    cluster = start_cluster(shard_count=3)
-    load = start_load(cluster)
-    cluster.kill_nodes(*SITES)
-    cluster.start_nodes(*(site for site in SITES if site != lost_site))
-    load.wait_for_progress()
-    cluster.start_nodes(lost_site)
-    load.finish()
-
-
-@pytest.mark.parametrize("lost_site", SITES)
 def test_all_but_one_data_node_are_killed_and_two_sites_return(
     start_cluster, start_load, lost_site
 ):
@@ -95,17 +84,17 @@ def are_shards_blocked(cluster):
     return len(shards) == 3 and all(shard.get("needs_forced_recovery") for shard in shards)
 
 
-def test_everything_is_killed_and_rebooted_data_nodes_wait_for_the_third_site(
-    start_cluster, start_load
+@pytest.mark.parametrize("lost_site", SITES)
+def test_everything_is_killed_and_shards_wait_for_the_third_site(
+    start_cluster, start_load, lost_site
 ):
-    """No witness can tell whether a log node of the two sites has been reverted."""
+    """Nothing that runs can tell whether a log node of the two sites has been reverted."""
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster)
     cluster.kill_nodes(*SITES)
-    cluster.reboot_nodes("data-a1", "data-b1")
-    cluster.start_nodes("a", "b")
+    cluster.start_nodes(*(site for site in SITES if site != lost_site))
     wait_until(lambda: are_shards_blocked(cluster), "status advises force-recover for every shard")
-    cluster.start_nodes("c")
+    cluster.start_nodes(lost_site)
     load.wait_for_progress()
     load.finish()
 
@@ -118,7 +107,6 @@ def test_everything_is_killed_and_two_sites_recover_every_write(
     load = start_load(cluster)
     cluster.kill_nodes(*SITES)
     remaining_sites = [site for site in SITES if site != lost_site]
-    cluster.reboot_nodes(*(f"data-{site}1" for site in remaining_sites))
     cluster.start_nodes(*remaining_sites)
     wait_until(lambda: are_shards_blocked(cluster), "status advises force-recover for every shard")
     address = cluster.seed_addresses[SITES.index(remaining_sites[0])]

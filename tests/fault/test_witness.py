@@ -1,15 +1,17 @@
 """Tests what data nodes remember about their logs, and faults of the files that store it."""
 
-import re
 import shutil
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import SITES, wait_until
+from harness.machine_image import find_shared_memory_path, restore_shared_memory
 
 pytestmark = pytest.mark.prefers_memory
+
+# Several election timeouts.
+UNAVAILABLE_S = 3
 
 
 def increment_counter(cluster):
@@ -23,7 +25,7 @@ def wait_for_witnesses(cluster):
     cluster.wait_until_replicated()
     paths = [cluster.directory / f"data-{site}1" / "witness-1" for site in SITES]
     wait_until(lambda: all(path.exists() for path in paths), "each data node has a witness")
-    time.sleep(1)  # Each copy stores its observations twice a second.
+    time.sleep(1)  # Each copy gets new sync marks once a second.
 
 
 def truncate_files(directory):
@@ -49,33 +51,33 @@ def test_nodes_serve_with_unusable_witness_files(cluster, damage_witness):
     cluster.kill_nodes(*SITES)
     for name in ("data-a1", "data-b1"):
         damage_witness(cluster.directory / name)
-    cluster.start_nodes("a", "b")
+    cluster.start_nodes("a", "b", "log-c1")
     assert increment_counter(cluster) == 2
     cluster.reboot_nodes("data-a1", "data-b1")
     cluster.start_nodes(*SITES)
     assert increment_counter(cluster) == 3
 
 
-def test_member_reverted_to_state_of_its_witness_loses_writes_and_reports_them(cluster, tmp_path):
-    """This is the limit that the guarantees state as an assumption."""
+def test_member_reverted_to_state_of_its_witness_waits_for_the_other_holder(cluster, tmp_path):
     wait_for_witnesses(cluster)
-    mappings = Path(f"/proc/{cluster.get_node('log-b1')['pid']}/maps").read_text()
-    proof_path = Path(re.findall(r"/dev/shm/keelkv-restart-proof\S+", mappings)[0])
+    proof_path = find_shared_memory_path(cluster.get_node("log-b1")["pid"])
     directory = cluster.directory / "log-b1"
     cluster.kill_nodes("a", "b")
     proof = proof_path.read_bytes()
     shutil.copytree(directory, tmp_path / "image")
     cluster.start_nodes("log-b1")
     assert increment_counter(cluster) == 2
-    time.sleep(1)  # Log-c1 stores that the write has committed.
     cluster.kill_nodes("b", "c")
     shutil.rmtree(directory)
     shutil.move(tmp_path / "image", directory)
-    proof_path.write_bytes(proof)
+    restore_shared_memory(proof_path, proof)
     cluster.start_nodes("a", "b")
-    assert increment_counter(cluster) == 2
-    cluster.start_nodes("c")
     wait_until(
-        lambda: any("quarantined" in item["message"] for item in cluster.get_status()["problems"]),
-        "log-c1 quarantines the lost write",
+        lambda: any(shard["needs_forced_recovery"] for shard in cluster.get_status()["shards"]),
+        "shard 0 waits",
     )
+    time.sleep(UNAVAILABLE_S)
+    assert cluster.get_shard()["primary"] is None
+    cluster.start_nodes("c")
+    assert increment_counter(cluster) == 3
+    cluster.wait_until_healthy()

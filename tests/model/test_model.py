@@ -189,9 +189,6 @@ def test_covered_revert_loses_no_commit(definitions, tmp_path):
     [*sorted(set(re.findall(r"BUG_\w+", REVERT_MODEL_PATH.read_text()))), "COVER_EVERY_REVERT"],
 )
 def test_deliberate_revert_bug_loses_a_commit(bug, tmp_path):
-    layout = {
-        "BUG_CONFIRM_CLOCK_WITHIN_SITE": "COPIES=2 SHARED_MACHINE",
-        "BUG_IGNORE_COMMIT_EVIDENCE": "COPIES=2",
-    }.get(bug, "COPIES=1")
+    layout = "COPIES=2" if bug == "BUG_IGNORE_COMMIT_EVIDENCE" else "COPIES=1"
     report = run_spin(f"{ONE_REVERT} {layout} {bug}", tmp_path, REVERT_MODEL_PATH)
     assert "pan:1: assertion violated" in report, report

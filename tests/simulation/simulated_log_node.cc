@@ -91,10 +91,8 @@ void SimulatedLogNode::start() {
   ++start_count_;
   process.environment.set_handler(*process.service, [&process] { process.storage->flush(); });
   process.environment.start_listening();
-  process.thread.schedule_periodically(log::DiskStorage::kTickInterval, [&process] {
-    process.storage->record_activity(process.environment.get_time());
-    process.storage->tick();
-  });
+  process.thread.schedule_periodically(log::DiskStorage::kTickInterval,
+                                       [&process] { process.storage->tick(); });
 }
 
 void SimulatedLogNode::kill() {
@@ -166,7 +164,6 @@ void SimulatedLogNode::restore_machine(const MachineImage& image) {
   proof_->incarnation = image.incarnation;
   proof_->run_number = image.run_number;
   proof_->synced_sequence = image.synced_sequence;
-  proof_->active_time_ns = image.active_time_ns;
 }
 
 void SimulatedLogNode::remove_cluster_id() {

@@ -19,7 +19,6 @@ struct MachineImage {
   std::uint64_t incarnation = 0;
   std::uint64_t run_number = 0;
   std::uint64_t synced_sequence = 0;
-  std::int64_t active_time_ns = 0;
 };
 
 class SimulatedLogNode {
@@ -78,8 +77,7 @@ class SimulatedLogNode {
   void resume_image_after(Duration duration, bool keeps_local_connections = false);
   log::SimulatedFileSystem copy_disk() const { return disk_; }
   MachineImage copy_machine() const {
-    return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence,
-            proof_->active_time_ns};
+    return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence};
   }
 
   // Returns null while the node is stopped.

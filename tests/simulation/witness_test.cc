@@ -72,7 +72,7 @@ TEST_P(WitnessOfRevert, CommitOutlastsRebootAndBlocksAnotherCandidate) {
 }
 
 TEST_P(WitnessOfRevert, MemberThatRanAfterItsWitnessesNeedsThirdMember) {
-  start_with_bug("bug_ignore_stop_time");
+  start_with_bug("bug_resume_witnessed_observation");
   stop_witnesses();
   run_for(3s);
   commit_and_revert_member(3s);
@@ -80,7 +80,7 @@ TEST_P(WitnessOfRevert, MemberThatRanAfterItsWitnessesNeedsThirdMember) {
 }
 
 TEST_P(WitnessOfRevert, MemberWhoseClockHasMissedTimeNeedsThirdMember) {
-  start_with_bug("bug_ignore_missed_time_of_witness");
+  start_with_bug("bug_resume_witnessed_observation");
   stop_witnesses();
   commit_and_revert_member(5s);
   get_log_node(kSiteB).get_clock().jump_by(-5s);
@@ -90,7 +90,7 @@ TEST_P(WitnessOfRevert, MemberWhoseClockHasMissedTimeNeedsThirdMember) {
 
 // The stopped data-b1 stands for its image.
 TEST_P(WitnessOfRevert, RevertedSiteDoesNotConfirmItsOwnClock) {
-  start_with_bug("bug_confirm_clock_within_site");
+  start_with_bug("bug_resume_witnessed_observation");
   stop_witnesses();
   get_data_node(kSiteA).wipe_witness();
   cluster_->set_site_isolated("a", true);
@@ -110,7 +110,7 @@ TEST_P(WitnessOfRevert, RevertedSiteDoesNotConfirmItsOwnClock) {
 }
 
 TEST_P(WitnessOfRevert, CopyThatWasCutOffLeavesNoObservation) {
-  start_with_bug("bug_witness_unobserved_member");
+  start_with_bug("bug_resume_witnessed_observation");
   stop_witnesses();
   get_data_node(kSiteB).wipe_witness();
   get_data_node(kSiteA).start(*application_);
@@ -122,33 +122,31 @@ TEST_P(WitnessOfRevert, CopyThatWasCutOffLeavesNoObservation) {
   start_holder_last();
 }
 
-INSTANTIATE_TEST_SUITE_P(, WitnessOfRevert, testing::Bool(), WitnessOfRevert::get_run_name);
-
-using WitnessLimit = WitnessOfRevert;
-
-// Sites a and b are in the state that TwoSitesRecoverAfterAllProcessesAreKilled has to serve from.
-TEST_F(WitnessLimit, RevertToStateOfWitnessesLosesCommits) {
-  start();
+// Sites a and b are in the same state as in TwoSitesWaitAfterAllProcessesAreKilled.
+TEST_P(WitnessOfRevert, MemberRevertedToStateOfWitnessesNeedsThirdMember) {
+  start_with_bug("bug_resume_witnessed_observation");
   stop_witnesses();
   commit_and_revert_member(3s);
   start_holder_last();
-  expects_violation_ = true;
 }
 
-TEST_F(LogScenario, TwoSitesRecoverAfterAllProcessesAreKilled) {
+INSTANTIATE_TEST_SUITE_P(, WitnessOfRevert, testing::Bool(), WitnessOfRevert::get_run_name);
+
+TEST_F(LogScenario, TwoSitesWaitAfterAllProcessesAreKilled) {
   start();
   for (const std::size_t lost_index : {kSiteA, kSiteB, kSiteC}) {
     kill_all_nodes(*cluster_);
     run_for(20s);
     for (const std::size_t offset : {1, 2})
       start_site(*cluster_, (lost_index + offset) % log::kMemberCount);
-    EXPECT_TRUE(commits_within(3s)) << lost_index;
+    EXPECT_FALSE(commits_within(10s)) << lost_index;
     start_site(*cluster_, lost_index);
+    EXPECT_TRUE(commits_within(3s)) << lost_index;
     run_for(3s);
   }
 }
 
-TEST_F(LogScenario, FirstTwoSitesRecoverAfterSitesAreKilledInTurn) {
+TEST_F(LogScenario, FirstTwoSitesWaitAfterSitesAreKilledInTurn) {
   start();
   for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) {
     get_data_node(index).kill();
@@ -156,14 +154,15 @@ TEST_F(LogScenario, FirstTwoSitesRecoverAfterSitesAreKilledInTurn) {
     run_for(5s);
   }
   for (const std::size_t index : {kSiteA, kSiteB}) start_site(*cluster_, index);
-  EXPECT_TRUE(commits_within(3s));
+  EXPECT_FALSE(commits_within(10s));
   start_site(*cluster_, kSiteC);
+  EXPECT_TRUE(commits_within(3s));
 }
 
+enum class Sign { kStopTime, kClock, kRecord, kOnlyRestart };
+
 // Log-b1 is reverted to before commits with log-c1, in one of the ways that the guarantees cover.
-RunResult run_with_revert(std::uint64_t seed) {
-  enum class Sign { kStopTime, kClock, kRecord };
-  const auto sign = static_cast<Sign>(seed % 3);
+RunResult run_with_revert(std::uint64_t seed, Sign sign) {
   ClusterOptions options;
   if (seed % 4 == 0) options.shared_machine_sites = {"a", "c"};
   Cluster cluster(seed, options);
@@ -176,7 +175,7 @@ RunResult run_with_revert(std::uint64_t seed) {
   constexpr Duration kImageTime = 5s;
   for (const std::size_t index : {kSiteA, kSiteB}) {
     Duration stop_time = scheduler.draw_duration({}, 2s);
-    if (sign == Sign::kClock) stop_time += kImageTime - 1s;
+    if (sign == Sign::kClock || sign == Sign::kOnlyRestart) stop_time += kImageTime - 1s;
     if (sign == Sign::kRecord && index == kSiteB) stop_time += kImageTime + 2s;
     scheduler.schedule(stop_time, [&node = cluster.get_data_node(index)] { node.kill(); });
   }
@@ -212,13 +211,22 @@ RunResult run_with_revert(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
-TEST(WitnessFaults, RevertLosesNoCommit) {
-  expect_seeds_pass({.first = 0, .count = 30}, run_with_revert);
+RunResult run_with_only_restart(std::uint64_t seed) {
+  return run_with_revert(seed, Sign::kOnlyRestart);
 }
 
-TEST(WitnessFaults, RevertBugsAreFound) {
-  for (const char* bug : {"bug_ignore_stop_time", "bug_ignore_missed_time_of_witness"})
-    expect_bug_is_found(bug, 500, run_with_revert);
+TEST(WitnessFaults, RevertLosesNoCommit) {
+  expect_seeds_pass({.first = 0, .count = 30}, [](std::uint64_t seed) {
+    return run_with_revert(seed, static_cast<Sign>(seed % 3));
+  });
+}
+
+TEST(WitnessFaults, RevertToStateOfWitnessesLosesNoCommit) {
+  expect_seeds_pass({.first = 0, .count = 30}, run_with_only_restart);
+}
+
+TEST(WitnessFaults, RevertBugIsFound) {
+  expect_bug_is_found("bug_resume_witnessed_observation", 500, run_with_only_restart);
 }
 
 }  // namespace

@@ -120,14 +120,9 @@ bool MemberTracker::update() {
   witness_.check_earlier_commit(get_reports());
   const Position earlier_commit = witness_.get_earlier_commit();
   if (std::exchange(announced_commit_, earlier_commit) < earlier_commit) schedule_watches();
-  update_witness();
+  if (membership_) witness_.record_members(detector_.list_witnessed_members(*membership_));
   next_observation_time_ = {};
   return true;
-}
-
-void MemberTracker::update_witness() {
-  if (membership_)
-    witness_.record_members(detector_.list_witnessed_members(make_view(), witness_.get_commit()));
 }
 
 bool MemberTracker::observe_leases(MonotonicTime now) {

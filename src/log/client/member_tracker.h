@@ -58,9 +58,6 @@ class MemberTracker {
   // since the last call. Invalidates the pointers that the methods below returned.
   bool update();
 
-  // Stores the sync marks and observations for the next session.
-  void update_witness();
-
   // Updates get_lease_evidence() if a status has changed or get_next_observation_time() has come,
   // and returns whether it did.
   bool observe_leases(MonotonicTime now);

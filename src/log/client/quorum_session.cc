@@ -108,7 +108,6 @@ void QuorumSession::request_clock_samples() {
 
 void QuorumSession::sample_clocks(MonotonicTime now) {
   next_clock_sample_time_ = get_next_tick(now, kClockSampleInterval);
-  members_.update_witness();
   for (const ConnectionId connection : sampled_connections_) {
     if (context_.is_connected(connection)) context_.request_clock_sample(connection);
   }

@@ -14,8 +14,6 @@ using View = RevertDetector::View;
 // A member answers a request for its clock twice a second. A connection that closes after a longer
 // silence has timed out, or this process was suspended.
 constexpr Duration kMaxObservationGap = 1s;
-// An earlier session has stored its last answer up to kMaxObservationGap before it stopped.
-constexpr Duration kMaxUnobservedRunTime = 2s;
 constexpr std::int64_t kNoOffset = std::numeric_limits<std::int64_t>::min();
 
 const std::string& get_member_name(const View& view, std::size_t index) {
@@ -28,30 +26,6 @@ const RevertDetector::NodeView& get_node_view(const View& view, std::string_view
   return *node;
 }
 
-// Returns true if the local and the member's elapsed-time clock have counted the same, within
-// kMaxMissedTime, between the two answers.
-bool have_clocks_agreed(const Observation& earlier, const Observation& current) {
-  // Any allowance for drift would grow with the outage, and hide a revert by as much.
-  const Duration node_duration = current.reading.node_time - earlier.reading.node_time;
-  const bool has_missed_time =
-      node_duration > current.arrival_time - earlier.reading.request_time + kMaxMissedTime ||
-      node_duration < current.reading.request_time - earlier.arrival_time - kMaxMissedTime;
-  return earlier.reading.incarnation == current.reading.incarnation &&
-         (!has_missed_time || reach_injection_point("bug_ignore_missed_time_of_witness"));
-}
-
-// Returns true if the process of a restarted member has ended while `earlier` still observed it,
-// and neither machine has missed time since. `status` and `current` come from the new process.
-bool has_observed_stop(const Observation& earlier, const LogStatus& status,
-                       const Observation& current) {
-  const Duration unobserved_time = status.previous_stop_time - earlier.reading.node_time;
-  const bool has_stopped_in_time =
-      (unobserved_time >= Duration::zero() && unobserved_time <= kMaxUnobservedRunTime) ||
-      reach_injection_point("bug_ignore_stop_time");
-  return earlier.reading.incarnation == status.incarnation && status.leader_epoch == 0 &&
-         has_stopped_in_time && have_clocks_agreed(earlier, current);
-}
-
 }  // namespace
 
 void RevertDetector::add_node(const NodeAddress& address, bool is_connected,
@@ -59,7 +33,8 @@ void RevertDetector::add_node(const NodeAddress& address, bool is_connected,
   Node& node = nodes_[address.name] = {.site = address.site, .is_connected = is_connected};
   if (!earlier) return;
   node.sync_mark = earlier->sync_mark;
-  node.earlier_observation = earlier->observation;
+  // No observation outlasts its session: the member may have committed and been reverted since.
+  node.is_observed = reach_injection_point("bug_resume_witnessed_observation");
 }
 
 void RevertDetector::record_status(std::string_view name, const LogStatus& status,
@@ -137,7 +112,6 @@ RevertDetector::Action RevertDetector::handle_disconnection(std::string_view nam
 }
 
 std::vector<std::string_view> RevertDetector::update(const View& view) {
-  resume_observations(view);
   if (view.membership != nullptr) record_checked_ends(view);
   start_observations(view);
   return correct_clock_drift(view);
@@ -193,20 +167,11 @@ MemberFlags RevertDetector::find_unverified_members(const View& view,
       reports, {find_unobserved_members(view), is_behind, get_unobserved_ends(view)});
 }
 
-std::vector<WitnessedMember> RevertDetector::list_witnessed_members(const View& view,
-                                                                    Position commit) const {
-  const MemberFlags was_unobserved = find_unobserved_members(view);
-  // The next session will not know which member has these records.
-  const bool has_unobserved_records = std::ranges::any_of(
-      nodes_, [commit](const auto& entry) { return entry.second.unobserved_end > commit; });
+std::vector<WitnessedMember> RevertDetector::list_witnessed_members(
+    const Membership& membership) const {
   std::vector<WitnessedMember> members;
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    const Node& node = get_node(get_member_name(view, index));
-    members.push_back({get_member_name(view, index), node.sync_mark});
-    if (!was_unobserved[index] || reach_injection_point("bug_witness_unobserved_member"))
-      members.back().observation = node.last_answer;
-    if (has_unobserved_records) members.back().observation.reset();
-  }
+  for (const Member& member : membership)
+    members.push_back({member.node.name, get_node(member.node.name).sync_mark});
   return members;
 }
 
@@ -410,31 +375,6 @@ MemberPositions RevertDetector::get_unobserved_ends(const View& view) const {
                : std::max(get_node(member.node.name).unobserved_end, witnessed_commit);
   });
   return ends;
-}
-
-// A member in this site may have been reverted together with this machine, and then agrees with its
-// clock. Another site's member therefore has to confirm that clock first.
-void RevertDetector::resume_observations(const View& view) {
-  const auto has_answered = [](const Node& node, const NodeView& node_view) {
-    return node.earlier_observation && node_view.status != nullptr &&
-           node.last_answer.reading.incarnation != 0 &&
-           node.get_request_time() >= node.connection_time;
-  };
-  for (const NodeView& node_view : view.nodes) {
-    const Node& node = get_node(node_view.name);
-    is_earlier_clock_confirmed_ |=
-        has_answered(node, node_view) &&
-        (node.site != options_.site || reach_injection_point("bug_confirm_clock_within_site")) &&
-        have_clocks_agreed(*node.earlier_observation, node.last_answer);
-  }
-  for (const NodeView& node_view : view.nodes) {
-    Node& node = get_node(node_view.name);
-    if (!is_earlier_clock_confirmed_ || !has_answered(node, node_view)) continue;
-    const Observation earlier = *std::exchange(node.earlier_observation, std::nullopt);
-    if (!has_observed_stop(earlier, *node_view.status, node.last_answer)) continue;
-    reach_injection_point("log_observation_resumed");
-    start_observation(view, node_view.name);
-  }
 }
 
 void RevertDetector::record_checked_ends(const View& view) {

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "log/client/clock_reading.h"
 #include "log/client/quorum_rules.h"
 #include "log/client/witness_record.h"
 
@@ -73,11 +74,11 @@ class RevertDetector {
   // of another node with the log.
   bool has_missed_time(const View& view, std::string_view name) const;
 
+  std::vector<WitnessedMember> list_witnessed_members(const Membership& membership) const;
+
   // The following require view.membership.
   RevertEvidence collect_evidence(const View& view) const;
   MemberFlags find_unverified_members(const View& view, const MemberReports& reports) const;
-  // `commit` is the position that the witness stores with the result.
-  std::vector<WitnessedMember> list_witnessed_members(const View& view, Position commit) const;
 
   bool is_verified(std::string_view name) const { return get_node(name).is_verified; }
   // Verifies the nodes that have been connected since `start_time`, when the election began.
@@ -88,6 +89,11 @@ class RevertDetector {
   bool has_verified_quorum(const View& view) const;
 
  private:
+  struct Answer {
+    ClockReading reading;
+    MonotonicTime arrival_time;
+  };
+
   struct Node {
     std::string site;
     bool is_connected = false;
@@ -99,9 +105,7 @@ class RevertDetector {
     MonotonicTime disconnection_time = MonotonicTime::min();  // It is min() while connected.
     // The node has answered a request of this time. It is max() once the connection has closed.
     MonotonicTime answered_time = MonotonicTime::min();
-    Observation last_answer;  // It outlasts the connection.
-    // An earlier session has left this. It is checked against the node's first answer.
-    std::optional<Observation> earlier_observation;
+    Answer last_answer;  // It outlasts the connection.
 
     // The copy has seen the node follow a leader, and has lost no connection to it since, except
     // by the end of its process.
@@ -149,7 +153,6 @@ class RevertDetector {
   MemberFlags find_members_without_current_time(const View& view,
                                                 bool includes_verified = false) const;
   MemberPositions get_unobserved_ends(const View& view) const;
-  void resume_observations(const View& view);
   void record_checked_ends(const View& view);
   void start_observations(const View& view);
   std::vector<std::string_view> correct_clock_drift(const View& view);
@@ -160,8 +163,6 @@ class RevertDetector {
   MonotonicTime clock_check_time_ = MonotonicTime::min() + 1ns;
   // At this time, the copy last found that its elapsed-time clock had missed time.
   MonotonicTime resumption_time_ = MonotonicTime::min();
-  // The local clock has missed no time since the earlier session's observations.
-  bool is_earlier_clock_confirmed_ = false;
 };
 
 }  // namespace keelkv::log

@@ -30,7 +30,6 @@ class Witness {
     record_.commit = {};
     if (slot_ != nullptr) slot_->store_commit(applied);
   }
-  Position get_commit() const { return std::max(applied_, get_earlier_commit()); }
 
   void record_members(std::vector<WitnessedMember> members);
 

@@ -2,25 +2,16 @@
 // docs/contributors/log-protocol.md has the rules, and witness_record.proto the format.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "log/client/clock_reading.h"
+#include "log/protocol/messages.h"
 
 namespace keelkv::log {
-
-// The last answer of a member that the copy has observed.
-struct Observation {
-  ClockReading reading;
-  MonotonicTime arrival_time;
-};
 
 struct WitnessedMember {
   std::string node_name;
   SyncMark sync_mark;
-  // It is kept in shared memory only, because the disk lags and the clocks end with the boot.
-  std::optional<Observation> observation;
 };
 
 struct WitnessRecord {

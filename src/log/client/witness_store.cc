@@ -93,9 +93,6 @@ void WitnessStore::write_file() {
   for (const auto& [shard_id, entry] : entries_)
     file.records.emplace_back(entry.record).commit = entry.slot->load_commit();
   lock.unlock();
-  for (WitnessRecord& record : file.records) {
-    for (WitnessedMember& member : record.members) member.observation.reset();
-  }
 
   std::string bytes = ProtobufCodec<WitnessFile>::encode(file);
   if (file_system_ != nullptr && !file.records.empty() && bytes != written_bytes_) {

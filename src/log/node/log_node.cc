@@ -144,7 +144,6 @@ class LogNode final : private ProtocolHandler {
                                .is_space_low = statistics.is_space_low()});
     deleter_->set_min_rate(snapshot_rate_.get_peak_append_rate() * 3 / 2);
     resources_->is_under_load = snapshot_rate_.get_append_rate() >= kLoadBytesPerSecond;
-    storage_->record_activity(MonotonicClock::now());
     storage_->tick();
     if (storage_->get_cluster_version() >= kOldestClusterVersion) return;
     if (const auto old_node = context_.versions->find_unsupported_node(MonotonicClock::now()))

@@ -70,7 +70,6 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   status.incarnation = storage_.get_incarnation();
   status.cluster_id = storage_.get_cluster_id();
   status.synced_sequence = storage_.get_synced_sequence();
-  status.previous_stop_time = storage_.get_previous_stop_time();
   status.lease = lease_.get_status(now);
   status.lease.last_renewal_id = lease_.get_last_renewal_id();
   if (log_ == nullptr) return status;

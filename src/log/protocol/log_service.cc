@@ -313,7 +313,6 @@ class LogServiceImplementation final : public LogService {
 
   void renew_leases(ConnectionId connection, const LeaseRequest& request) {
     const MonotonicTime now = context_.environment.get_time();
-    context_.storage.record_activity(now);
     LeaseResult result{.send_time = request.send_time,
                        .incarnation = context_.storage.get_incarnation(),
                        .lease_duration = context_.options.lease_duration,

@@ -90,11 +90,6 @@ class LogStorage {
   // process repeats its random numbers, so `entropy` has to come from another machine.
   virtual void replace_incarnation(std::uint64_t entropy) = 0;
 
-  // Notes that the process has run at `now`, in a place that outlives it but not the boot.
-  virtual void record_activity(MonotonicTime now) = 0;
-  // Returns the last such time of the previous process, or 0 if that is unknown.
-  virtual MonotonicTime get_previous_stop_time() const = 0;
-
   // Returns the ID of the cluster that the logs belong to. It is empty until a data node has sent
   // it.
   virtual const std::string& get_cluster_id() const = 0;

@@ -87,7 +87,6 @@ struct LogStatus {
   UnixMilliseconds shard_time = 0;
   // The node has acknowledged no later position. It is {0, 0} if that is unknown.
   Position acknowledged_end;
-  MonotonicTime previous_stop_time;  // See LogStorage::get_previous_stop_time().
   Position witnessed_commit;  // This is the highest Watch::witnessed_commit among its watchers.
 };
 

@@ -50,10 +50,6 @@ class DiskStorage final : public LogStorage {
   bool is_damaged() const override { return state_->get_identity().is_damaged; }
   void clear_damaged() override { write_mutation({.change = ClearDamage{}}); }
   void replace_incarnation(std::uint64_t entropy) override;
-  void record_activity(MonotonicTime now) override {
-    proof_.active_time_ns.store(now.time_since_epoch() / 1ns, std::memory_order_relaxed);
-  }
-  MonotonicTime get_previous_stop_time() const override { return previous_stop_time_; }
 
   const std::string& get_cluster_id() const override { return state_->get_cluster_id(); }
   // Has the next checkpoint store `cluster_id`. Once the directory has a log, its ID is final: the
@@ -131,7 +127,6 @@ class DiskStorage final : public LogStorage {
   FileSystem& file_system_;
   DiskExecutor& executor_;
   RestartProof& proof_;
-  const MonotonicTime previous_stop_time_{proof_.active_time_ns.load() * 1ns};
   std::unique_ptr<StorageOptions> options_;
   StartKind start_kind_;
   JournalWriter journal_;

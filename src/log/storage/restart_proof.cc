@@ -14,8 +14,10 @@ constexpr std::string_view kObjectDirectory = "/dev/shm";
 }  // namespace
 
 Result<std::shared_ptr<RestartProof>> map_restart_proof(const SharedMemoryKey& key) {
-  return map_shared_memory<RestartProof>(get_shared_memory_name(kNamePrefix, key),
-                                         /*may_create=*/true);
+  auto proof = map_shared_memory<RestartProof>(get_shared_memory_name(kNamePrefix, key),
+                                               /*may_create=*/true);
+  if (proof) (*proof)->active_time_ns = 0;
+  return proof;
 }
 
 void visit_restart_proofs(const RestartProofVisitor& visit) {

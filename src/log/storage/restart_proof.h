@@ -19,7 +19,8 @@ struct RestartProof {
   std::atomic<std::uint64_t> run_number = 0;       // Counts the starts of the process.
   std::atomic<std::uint64_t> synced_sequence = 0;  // It is raised before each acknowledgement.
   std::atomic<std::uint64_t> node_key = 0;         // See supersede_other_proofs().
-  std::atomic<std::int64_t> active_time_ns = 0;    // See LogStorage::record_activity().
+  // Release 0.5 stores the time at which it last ran. It is cleared, in case of a rollback.
+  std::atomic<std::int64_t> active_time_ns = 0;
 };
 
 // Maps the POSIX shared memory object of `key`, and creates it if needed. The caller must hold the

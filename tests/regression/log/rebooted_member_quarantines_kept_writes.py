@@ -1,7 +1,7 @@
 """Only lost writes are quarantined, and a returning member costs one reconfiguration.
 
 1. With `log.lease_duration = "3s"`, increment a counter 100 times.
-2. Kill all processes, and start sites a and b, which serve with all writes.
+2. Kill site c, and restart the other data nodes, which serve with all writes in a far higher epoch.
 3. Start site c after a reboot. The control starts it without a reboot.
 4. No write was lost, so `status` must report no problem, and log-c1 must have no quarantine.
 """
@@ -42,10 +42,10 @@ def main():
             20,
             "equal logs",
         )
-        cluster.run_local("kill", "a", "b", "c")
+        cluster.run_local("kill", "data-a1", "data-b1", "c")
         if not IS_CONTROL:
             cluster.run_local("kill", "--reboot", "c")
-        cluster.run_local("start", "a", "b")
+        cluster.run_local("start", "data-a1", "data-b1")
         if (
             reply := Router(router.addresses).call("INCR", "counter", deadline_s=40)
         ) != INCREMENT_COUNT + 1:

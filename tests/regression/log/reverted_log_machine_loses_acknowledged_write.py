@@ -1,4 +1,4 @@
-"""An acknowledged write survives, or the shard waits. Release 0.4.0 waits in this run.
+"""An acknowledged write survives, or the shard waits.
 
 1. Kill sites a and b, and copy the directory and the shared memory of log-b1.
 2. Start log-b1. Site c commits `SET key new` with it. Kill sites b and c.
@@ -6,24 +6,13 @@
 4. Expected: GET returns "new" or an error, and never "old".
 """
 
-import re
 import shutil
 import time
 from pathlib import Path
 
-from regression.scenario import (
-    IS_CONTROL,
-    Cluster,
-    ErrorReply,
-    Router,
-    SetupError,
-    run_main,
-    wait_until,
-)
+from harness.machine_image import find_shared_memory_path, restore_shared_memory
+from regression.scenario import IS_CONTROL, Cluster, ErrorReply, Router, SetupError, run_main
 from regression.support.queue_helpers import get_pid
-
-KNOWN_ISSUE = "reverted log machine loses acknowledged write"
-IS_SOAK = True
 
 
 def write_value(addresses, value):
@@ -31,25 +20,13 @@ def write_value(addresses, value):
         raise SetupError(f"SET key {value} got {reply!r}")
 
 
-def find_own_proof(pid):
-    """A log node maps the other nodes' proofs for a moment after it learns its cluster's ID."""
-    paths = set(
-        re.findall(r"/dev/shm/keelkv-restart-proof\S+", Path(f"/proc/{pid}/maps").read_text())
-    )
-    return Path(paths.pop()) if len(paths) == 1 else None
-
-
 def main():
     with Cluster(1, "--workers", 1) as cluster:
         cluster.wait_until_healthy()
         address_by_site = {node["site"]: node["address"] for node in cluster.get_nodes(role="data")}
         write_value([address_by_site["a"]], "old")
-        time.sleep(3)  # Each copy stores its observations of the log nodes.
-        proof_path = wait_until(
-            lambda: find_own_proof(get_pid(cluster, "log-b1")),
-            30,
-            "log-b1 to map only its own proof",
-        )
+        time.sleep(3)  # Each data node updates its witness.
+        proof_path = find_shared_memory_path(get_pid(cluster, "log-b1"))
         directory, image_directory = Path(cluster.directory, "log-b1"), Path(
             cluster.directory, "image"
         )
@@ -62,7 +39,7 @@ def main():
         if not IS_CONTROL:
             shutil.rmtree(directory)
             image_directory.rename(directory)
-            proof_path.write_bytes(proof_bytes)
+            restore_shared_memory(proof_path, proof_bytes)
         cluster.run_local("start", "a", "b")
         reply = Router([address_by_site["a"], address_by_site["b"]]).call(
             "GET", "key", deadline_s=15

@@ -30,7 +30,7 @@ class WitnessTest : public testing::Test {
     store_->store_record({.shard_id = kShardId,
                           .cluster_id = "own",
                           .commit = commit,
-                          .members = {{"log-a1", {1, 2, 3}, Observation{}}}});
+                          .members = {{"log-a1", {1, 2, 3}}}});
   }
 
   Position find_commit() const {
@@ -57,11 +57,9 @@ TEST_F(WitnessTest, RestartKeepsEverythingAndRebootWhatWasWritten) {
   store_commit({1, 20});
   restart_process();
   EXPECT_EQ(find_commit(), (Position{1, 20}));
-  EXPECT_TRUE(store_->find_record(kShardId)->members.at(0).observation);
   reboot_machine();
   EXPECT_EQ(find_commit(), (Position{1, 10}));
   EXPECT_EQ(store_->find_record(kShardId)->members.at(0).sync_mark.synced_sequence, 2);
-  EXPECT_FALSE(store_->find_record(kShardId)->members.at(0).observation);
 }
 
 TEST_F(WitnessTest, RecordHasHighestSyncMarkOfAllShardsForItsIncarnation) {
