@@ -186,6 +186,7 @@ class RepairPlanner {
     for (const std::string& member : log.nodes) {
       const NodeView& view = input_.view.get_node(member);
       if (!view.lagging_logs.contains(log.id) && !view.slow_disk_logs.contains(log.id)) continue;
+      if (is_drained(map_, member)) continue;
       const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id);
       if (node != nullptr && input_.view.get_node(node->name).keeps_up() &&
           get_placement().can_sustain_log(*node, log.id)) {

@@ -22,7 +22,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "drained log node loses members"
 IS_SOAK = True
 NODE = "log-a1"
 SLOW_DISK_SOURCE = r"""

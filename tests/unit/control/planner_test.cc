@@ -389,6 +389,14 @@ bool does_lagging_member_move(ModelCluster& cluster) {
   return cluster.count_log_members("log-b1") == 0;
 }
 
+TEST(Planner, LaggingMemberStaysOnDrainedNode) {
+  ModelCluster cluster(2, 2);
+  ASSERT_TRUE(cluster.submit_request(SetDrained{"log-b1", false, true}));
+  EXPECT_FALSE(does_lagging_member_move(cluster));
+  ASSERT_TRUE(cluster.submit_request(SetDrained{"log-b1", false, false}));
+  EXPECT_TRUE(does_lagging_member_move(cluster));
+}
+
 TEST(Planner, LaggingMemberMovesOnlyWhereItsSnapshotsFit) {
   ModelCluster cluster(2, 2);
   cluster.memory_bytes = {{0, 35 * kGiB}, {1, 35 * kGiB}};
