@@ -222,6 +222,12 @@ log::LogClient::StatusCallback Controller::begin_operation(const LogOperation& o
 void Controller::send_commands(const PlanningInput& input) {
   std::size_t handover_count = 0;
   const ClusterMap& map = dependencies_.system_log.get_map();
+  if (map.cluster.primary_rebalancing == PrimaryRebalancing::kHandOver) {
+    handover_backoff_.record_requested_handovers([&input](ShardId id, const std::string& node) {
+      const std::optional<LocatedCopy> primary = input.view.find_primary(id);
+      return primary && primary->node == node;
+    });
+  }
   for (CopyCommand& command : plan_copy_commands(map, input)) {
     if (auto* start = std::get_if<StartSlotMove>(&command.operation))
       start->is_target_unlisted = announcer_.is_target_unlisted(map, start->move);

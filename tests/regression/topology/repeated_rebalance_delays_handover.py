@@ -11,7 +11,6 @@ import time
 
 from regression.scenario import IS_CONTROL, Cluster, run_keelkv, run_main, wait_until
 
-KNOWN_ISSUE = "repeated rebalance delays handover"
 IS_SOAK = True
 MAX_DURATION_S = 15
 

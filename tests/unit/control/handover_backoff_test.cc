@@ -29,6 +29,15 @@ TEST(HandoverBackoff, HandoversThatHelpDelayNoLaterOne) {
   }
 }
 
+TEST(HandoverBackoff, RequestedHandoverThatSucceededIsRepeatedWithoutBackoff) {
+  HandoverBackoff backoff;
+  for (int second = 0; second < 30; second += 5) {
+    EXPECT_TRUE(backoff.try_start_handover(0, "b", get_time(second)));
+    EXPECT_EQ(backoff.try_start_handover(1, "b", get_time(second)), second <= 5 || second == 15);
+    backoff.record_requested_handovers([](ShardId id, const std::string&) { return id == 0; });
+  }
+}
+
 TEST(ClusterView, ReplicaThatIsFarBehindInBytesCannotTakeOver) {
   ClusterView view;
   view.nodes["b"].is_reachable = true;
