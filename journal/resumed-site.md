@@ -36,7 +36,7 @@ Delays around the end of the partition did not reproduce it in 34 runs. An image
 | While a member is missing, one without a time counts as having missed time | Chosen. 0 of 30 runs lost the keys. |
 
 At first a leader applied that rule too. It then stepped down when two members of a new cluster reconnected one after the other, which failed `test_only_remaining_log_node_extends_no_lifetime`.
-A leader now applies it only after it has missed time itself.
+Release 0.5 let a leader apply it only after it had missed time itself, which [lost writes](leader-verifies-member-without-time.md).
 
 The cost is a wait for that lease, if a site fails within about a second after an unobserved member's restart.
 `Suspension.MemberWithoutTimeNeedsThirdMember` has the deliberate bug, and `site_resumes_from_images_without_time` is the script, which failed in 2 of 14 runs without the fix.

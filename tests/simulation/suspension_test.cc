@@ -240,6 +240,28 @@ TEST_P(Suspension, MemberWithoutTimeNeedsThirdMember) {
   resume_site_from_images();
 }
 
+// The image is taken after the first Lead of log-b1, and before the leader has sent it the time.
+// The leader outlasts the partition, because it steps down only after four leases.
+TEST_P(Suspension, LeaderDoesNotVerifyMemberWithoutTimeThatResumesFromImage) {
+  start_with_bug("bug_verify_member_without_time", {.client = {.lease_duration = 1s}});
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteB).start();
+  run_for(300ms);
+  get_log_node(kSiteB).resume_image_after(3s);
+  Network& network = cluster_->get_network();
+  for (const char* name : {"data-b1", "data-c1"}) network.cut_path(name, "log-a1");
+  cluster_->set_site_isolated("a", true);
+  const Lsn commit_lsn = get_history().get_commit_lsn();
+  run_for(2900ms);
+  ASSERT_GT(get_history().get_commit_lsn(), commit_lsn + 100);
+  for (const std::size_t index : {kSiteB, kSiteC}) get_data_node(index).kill();
+  get_log_node(kSiteC).kill();
+  run_for(100ms);
+  ASSERT_TRUE(get_session(kSiteA).is_leader());
+  end_isolation();
+  restart_holder_later();
+}
+
 // Log-a1 is cut off after its first Lead, and before the leader has sent it the time.
 TEST_P(Suspension, RestartedMemberShowsMissedTimeWithItsWallClock) {
   // A member without a time would otherwise count as behind.

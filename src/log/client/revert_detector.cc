@@ -68,6 +68,11 @@ std::optional<RevertDetector::Action> RevertDetector::record_answer(
     for (auto& [other_name, other] : nodes_)
       other.is_observed &= other.is_connected && other.connection_time <= previous.request_time;
   }
+  if (has_reconnected) {
+    node.has_continuous_clock &= previous.incarnation == reading.incarnation &&
+                                 reading.node_time - previous.node_time + kMaxMissedTime >=
+                                     result.send_time - previous_arrival_time;
+  }
   if (result.send_time >= resumption_time_)
     node.answered_time = std::max(node.answered_time, result.send_time);
   if (node.is_observed) node.observation_time = std::max(node.observation_time, result.send_time);
@@ -81,6 +86,7 @@ RevertDetector::Action RevertDetector::handle_connection(std::string_view name,
                                                          bool has_seen_leader, MonotonicTime now) {
   Node& node = get_node(name);
   node.is_connected = true;
+  node.has_continuous_clock |= node.is_verified;
   node.is_observed_on_connection = node.is_verified = false;
   node.min_shard_time = 0;
   node.answered_time = node.connection_time = now;
@@ -155,16 +161,24 @@ RevertEvidence RevertDetector::collect_evidence(const View& view) const {
           find_members_without_current_time(view, includes_verified), get_unobserved_ends(view)};
 }
 
+RevertEvidence RevertDetector::predict_evidence(const View& view) const {
+  MemberFlags is_behind = find_members_without_current_time(view);
+  // A leader needs no shard time from a member whose clock it has compared with its own throughout.
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (is_behind[index] && view.reports[index]->shard_time == 0 &&
+        resumption_time_ == MonotonicTime::min()) {
+      is_behind[index] = !get_node(get_member_name(view, index)).has_continuous_clock &&
+                         !reach_injection_point("bug_verify_member_without_time");
+    }
+  }
+  return {find_unobserved_members(view), is_behind, get_unobserved_ends(view)};
+}
+
 MemberFlags RevertDetector::find_unverified_members(const View& view,
                                                     const MemberReports& reports) const {
   // An outvoted member is reachable, and has no commit that the others could have forgotten.
   if (view.has_outvoted_member) return {};
-  // A leader that has run throughout holds the lease that such a member honors.
-  const MemberFlags is_behind = resumption_time_ == MonotonicTime::min()
-                                    ? find_members_with_missed_time(view)
-                                    : find_members_without_current_time(view);
-  return log::find_unverified_members(
-      reports, {find_unobserved_members(view), is_behind, get_unobserved_ends(view)});
+  return log::find_unverified_members(reports, predict_evidence(view));
 }
 
 std::vector<WitnessedMember> RevertDetector::list_witnessed_members(
@@ -184,7 +198,8 @@ bool RevertDetector::verify_members(const View& view, Epoch epoch) {
   const auto has_later_leader = [epoch](const LogStatus* status) {
     return status != nullptr && status->state.followed_epoch > epoch;
   };
-  if (reports == MemberReports{} || std::ranges::any_of(reports, has_later_leader)) return true;
+  if (reports == MemberReports{} || std::ranges::any_of(view.reports, has_later_leader))
+    return true;
   const MemberFlags is_pending = find_unverified_members(view, reports);
   const MemberFlags is_unverified = find_unverified_members(view, view.reports);
   bool can_continue = true;

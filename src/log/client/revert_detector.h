@@ -78,6 +78,8 @@ class RevertDetector {
 
   // The following require view.membership.
   RevertEvidence collect_evidence(const View& view) const;
+  // Unlike collect_evidence(), this assumes that a pending clock check will find nothing.
+  RevertEvidence predict_evidence(const View& view) const;
   MemberFlags find_unverified_members(const View& view, const MemberReports& reports) const;
 
   bool is_verified(std::string_view name) const { return get_node(name).is_verified; }
@@ -119,6 +121,9 @@ class RevertDetector {
     // The copy has established, as a leader and since `connection_time`, that the node has
     // forgotten no commit of another leader.
     bool is_verified = false;
+    // The node was verified on an earlier connection, and its elapsed-time clock has missed no time
+    // against the local one across any reconnect since.
+    bool has_continuous_clock = false;
 
     // This is LogStatus::shard_time minus the local elapsed-time clock at its arrival.
     std::int64_t shard_time_offset_ms = 0;
