@@ -15,6 +15,6 @@
 It also needs the system shard's copy to reach the returning member later than shard 0's does. Killing every node directly after the start showed the outdated map in 7 of 24 runs, and in none of 24 with the further record.
 That matches the symptom, but the CI run kept no status that could prove it.
 
-**What remains.** If only a data node of the lost site has the later mark, its return can still reveal the revert while its own member is being refilled. The shard then has two damaged members, and `status` asks for another forced recovery.
+**What remains.** If only a data node of the lost site has the later mark, its return can still reveal the revert while its own member is being refilled. The shard then has two damaged members, and `status` asks for another forced recovery. [late-sync-mark.md](late-sync-mark.md) fixes that.
 
 **Cost.** A copy's start reads every record of the witness once.

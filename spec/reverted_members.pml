@@ -14,6 +14,7 @@ typedef Member {
   bool is_running = true;
   bool has_leader = true; /* LogStatus::leader_epoch is not 0. */
   bool is_damaged;
+  bool has_followed_recovery; /* It stands for LogStatus::last_recovery_time. */
   byte length;            /* It stands for the synced journal sequence too. */
   byte clock              /* The elapsed-time clock, in ticks. */
 };
@@ -24,8 +25,9 @@ typedef Copy {
   bool is_observed[2];
   byte applied_length;
   byte sync_mark;      /* Of B. */
+  bool is_mark_after_recovery;
   byte unobserved_end; /* Of C. */
-  /* The witness also keeps sync_mark. */
+  /* The witness also keeps sync_mark and is_mark_after_recovery. */
   byte earlier_commit;
   /* Only the property reads these. A lost witness clears them. */
   byte seen_commit;
@@ -45,6 +47,8 @@ byte fault_count;
 bool has_image;
 bool is_reverted;
 bool has_resumed; /* The reverted process has run on. */
+bool has_recovery;
+bool is_loss_accepted; /* The forced recovery has followed the revert. */
 hidden byte c;
 hidden byte m;
 hidden byte adopted_length;
@@ -68,15 +72,30 @@ hidden byte is_covered;
 #define LOOKS_RESTARTED (!members[B].has_leader || HAS_MISSED_TIME)
 #endif
 
+#ifdef BUG_DAMAGE_RECOVERED_LOG
+#define MARK_PRECEDES_RECOVERY false
+#else
+#define MARK_PRECEDES_RECOVERY (members[B].has_followed_recovery && !copies[c].is_mark_after_recovery)
+#endif
+
 /* Every running copy exchanges a Watch, a status and a clock reading with what it reaches. */
 inline exchange_watches() {
   for (c : 0 .. COPIES - 1) {
     if
     :: IS_CONNECTED(c, B) ->
 #ifndef BUG_IGNORE_SYNC_MARK
-      members[B].is_damaged = members[B].is_damaged || copies[c].sync_mark > members[B].length;
+      members[B].is_damaged = members[B].is_damaged ||
+                              (copies[c].sync_mark > members[B].length && !MARK_PRECEDES_RECOVERY);
 #endif
-      copies[c].sync_mark = MAX(copies[c].sync_mark, members[B].length);
+      assert(!is_loss_accepted || !members[B].is_damaged);
+      if
+      :: copies[c].sync_mark < members[B].length || MARK_PRECEDES_RECOVERY ->
+#ifndef BUG_OMIT_RECOVERY_FROM_SYNC_MARK
+        copies[c].is_mark_after_recovery = members[B].has_followed_recovery;
+#endif
+        copies[c].sync_mark = members[B].length
+      :: else
+      fi;
       copies[c].seen_length = MAX(copies[c].seen_length, members[B].length)
     :: else
     fi;
@@ -102,12 +121,14 @@ inline exchange_watches() {
 inline copy_member(destination, source) {
   destination.is_running = source.is_running;
   destination.has_leader = source.has_leader;
+  destination.has_followed_recovery = source.has_followed_recovery;
   destination.length = source.length;
   destination.clock = source.clock
 }
 
 inline copy_witness(destination, source) {
   destination.sync_mark = source.sync_mark;
+  destination.is_mark_after_recovery = source.is_mark_after_recovery;
   destination.earlier_commit = source.earlier_commit;
   destination.seen_commit = source.seen_commit;
   destination.seen_length = source.seen_length
@@ -154,6 +175,14 @@ inline revert_member(advances_clock, resumes_process) {
   members[B].clock = (advances_clock -> now : image.clock)
 }
 
+/* Before the revert it loses nothing, and after it the operator accepts the loss. */
+inline force_recovery() {
+  !has_recovery && members[B].is_running -> has_recovery = true;
+  is_loss_accepted = is_reverted;
+  members[B].has_followed_recovery = true;
+  members[B].is_damaged = false
+}
+
 inline stop_copy(copy, keeps_witness) {
   fault_count < FAULTS && copy.is_running -> fault_count++;
   copy.is_running = false;
@@ -175,6 +204,7 @@ inline stop_copy(copy, keeps_witness) {
     copy.is_observed[B] = false;
     copy.earlier_commit = 0;
     copy.sync_mark = 0;
+    copy.is_mark_after_recovery = false;
     copy.seen_commit = 0;
     copy.seen_length = 0
   :: else
@@ -183,7 +213,7 @@ inline stop_copy(copy, keeps_witness) {
 
 /* The promises come from A and B. The status of C is known if it is connected but slow. */
 inline check_election(candidate) {
-  is_reverted && IS_CONNECTED(candidate, B) && !members[B].is_damaged ->
+  is_reverted && !is_loss_accepted && IS_CONNECTED(candidate, B) && !members[B].is_damaged ->
   adopted_length = MAX(length_of_a, members[B].length);
   known_commit = copies[candidate].unobserved_end;
 #ifndef BUG_ELECT_WITHOUT_SLOW_MEMBER
@@ -280,6 +310,7 @@ end:
       copy_member(image, members[B]);
       COPY_WITNESS(copy_image, copies[0])
     }
+  :: d_step { force_recovery(); exchange_watches() }
   :: d_step { revert_member(false, false); exchange_watches() }
   :: d_step { revert_member(true, false); exchange_watches() }
   :: d_step { revert_member(false, true); exchange_watches() }

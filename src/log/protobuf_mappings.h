@@ -32,11 +32,11 @@ KEELKV_MAP_STRUCT(log::LogStatus, LogStatus, incarnation, sequence, exists, stat
                   snapshot, commit_lsn, size_bytes, lease, leader_epoch, leader_name,
                   successor_name, latest_commit, synced_sequence, tie_breaker, space_level,
                   watcher_epoch, cluster_id, is_snapshot_corrupt, has_explicit_machine, shard_time,
-                  acknowledged_end, witnessed_commit);
+                  acknowledged_end, witnessed_commit, last_recovery_time);
 KEELKV_MAP_STRUCT(log::StatusRequest, StatusRequest, request_id, is_identity_check);
 KEELKV_MAP_STRUCT(log::StatusResult, StatusResult, request_id, status, node_time,
                   is_cluster_id_required);
-KEELKV_MAP_STRUCT(log::SyncMark, SyncMark, incarnation, synced_sequence, nonce);
+KEELKV_MAP_STRUCT(log::SyncMark, SyncMark, incarnation, synced_sequence, nonce, last_recovery_time);
 KEELKV_MAP_STRUCT(log::Watch, Watch, feed_id, position, byte_limit, commit, sync_mark, is_member,
                   tie_breaker, machine_id, needs_acknowledgements, leader_epoch, cluster_id,
                   is_gateway, shard_time, min_shard_time, witnessed_commit);

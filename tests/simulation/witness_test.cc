@@ -132,6 +132,81 @@ TEST_P(WitnessOfRevert, MemberRevertedToStateOfWitnessesNeedsThirdMember) {
 
 INSTANTIATE_TEST_SUITE_P(, WitnessOfRevert, testing::Bool(), WitnessOfRevert::get_run_name);
 
+class LateSyncMark : public WitnessOfRevert {
+ protected:
+  // Recovers shard 0 by force from a reverted log-b1. Only the stopped data-a1 has a later mark.
+  void recover_reverted_member() {
+    application_->allow_data_loss();
+    for (const std::size_t index : {kSiteB, kSiteC}) get_data_node(index).wipe_witness();
+    get_log_node(kSiteC).kill();
+    run_for(1s);
+    const MachineImage image = get_log_node(kSiteB).copy_machine();
+    run_for(15s);
+    kill_all_nodes(*cluster_);
+    get_log_node(kSiteB).restore_machine(image);
+    get_log_node(kSiteB).start();
+    start_site(*cluster_, kSiteC);
+    run_for(2s);
+    get_session(kSiteC).force_recover({});
+    ASSERT_TRUE(commits_within(3s));
+  }
+
+  std::uint64_t get_revert_count() {
+    return get_log_node(kSiteB).get_service()->get_counters().revert_count;
+  }
+
+  // Only data-a1 observes the commits that log-b1 then loses.
+  void require_detection_of_second_revert() {
+    get_data_node(kSiteA).start(*application_);
+    get_data_node(kSiteC).wipe_witness();
+    ASSERT_TRUE(commits_within(3s));
+    const MachineImage image = get_log_node(kSiteB).copy_machine();
+    run_for(2s);
+    get_log_node(kSiteB).restore_machine(image);
+    get_log_node(kSiteB).start();
+    run_for(1s);
+    require(get_revert_count() == 1, "log-b1 detects its second revert");
+    get_log_node(kSiteA).start();
+    run_for(2s);
+    if (get_leader_name().empty()) get_session(kSiteA).force_recover({});
+  }
+};
+
+TEST_P(LateSyncMark, RecoveredShardKeepsServing) {
+  start_with_bug("bug_damage_recovered_log");
+  recover_reverted_member();
+  get_data_node(kSiteA).start(*application_);
+  run_for(3s);
+  require(get_revert_count() == 0 && commits_within(100ms), "the shard keeps serving");
+  get_log_node(kSiteA).start();
+}
+
+TEST_P(LateSyncMark, DamagesOnlyLogsThatWereNotRecovered) {
+  start_with_bug("bug_damage_recovered_log", {.shard_count = 2});
+  recover_reverted_member();
+  get_data_node(kSiteA).start(*application_);
+  run_for(3s);
+  require(get_log_node(kSiteB).get_service()->get_status(1)->state.is_damaged,
+          "the log of shard 1 is damaged");
+  get_log_node(kSiteA).start();
+  run_for(3s);
+  require(commits_within(1s), "shard 0 serves");
+}
+
+TEST_P(LateSyncMark, MarkFromAfterRecoveryCounts) {
+  start_with_bug("bug_omit_recovery_from_sync_mark");
+  recover_reverted_member();
+  require_detection_of_second_revert();
+}
+
+TEST_P(LateSyncMark, CopyReplacesMarkFromBeforeRecovery) {
+  start_with_bug("bug_keep_mark_from_before_recovery");
+  recover_reverted_member();
+  require_detection_of_second_revert();
+}
+
+INSTANTIATE_TEST_SUITE_P(, LateSyncMark, testing::Bool(), LateSyncMark::get_run_name);
+
 TEST_F(LogScenario, TwoSitesWaitAfterAllProcessesAreKilled) {
   start();
   for (const std::size_t lost_index : {kSiteA, kSiteB, kSiteC}) {

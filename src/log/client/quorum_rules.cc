@@ -7,10 +7,6 @@
 namespace keelkv::log {
 namespace {
 
-// The bits above these count the forced recoveries, so no clock can outrank one. Tools read an
-// epoch as a double, which is exact for the first 63.
-constexpr int kEpochTimeBits = 47;
-
 std::size_t count_members(const Membership& membership, const MemberReports& reports,
                           MemberHealth health) {
   std::array<MemberHealth, kMemberCount> healths{};
@@ -31,12 +27,6 @@ Epoch make_epoch_from_time(std::uint64_t recovery_count, UnixMilliseconds unix_t
           : std::clamp(unix_time, kStartTime, kStartTime + kMaxElapsedMs) - kStartTime;
   return (recovery_count << kEpochTimeBits) +
          static_cast<std::uint64_t>(elapsed_ms * kUnitsPerMillisecond);
-}
-
-std::uint64_t get_recovery_count(Epoch epoch) { return std::uint64_t{epoch} >> kEpochTimeBits; }
-
-std::uint64_t get_epoch_time(Epoch epoch) {
-  return std::uint64_t{epoch} % (std::uint64_t{1} << kEpochTimeBits);
 }
 
 const NodeAddress* find_participant(const Membership& membership, std::size_t index) {

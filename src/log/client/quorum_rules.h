@@ -37,10 +37,6 @@ struct NodeReport {
   bool has_missed_time = false;
 };
 
-// The high bits of an epoch count the forced recoveries. The others are at least the wall clock of
-// the last election that skipped epochs.
-std::uint64_t get_recovery_count(Epoch epoch);
-std::uint64_t get_epoch_time(Epoch epoch);
 // Returns an epoch whose low bits are `unix_time`, in units of 10 us since 2025.
 Epoch make_epoch_from_time(std::uint64_t recovery_count, UnixMilliseconds unix_time);
 

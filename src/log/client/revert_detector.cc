@@ -43,10 +43,15 @@ void RevertDetector::record_status(std::string_view name, const LogStatus& statu
   Node& node = get_node(name);
   node.has_reported = true;
   node.shard_time_offset_ms = status.shard_time - now.time_since_epoch() / 1ms;
-  // The status of a reverted node must not replace the evidence against it.
+  // The status of a reverted node must not replace the evidence against it. A node that keeps its
+  // incarnation after a Watch with that evidence has been recovered by force, and is watched anew.
   SyncMark& mark = node.sync_mark;
-  if (mark.incarnation != status.incarnation || mark.synced_sequence < status.synced_sequence)
-    mark = {status.incarnation, status.synced_sequence, generate_nonce()};
+  if (mark.incarnation != status.incarnation || mark.synced_sequence < status.synced_sequence ||
+      (mark.precedes_recovery(status.last_recovery_time) &&
+       !reach_injection_point("bug_keep_mark_from_before_recovery"))) {
+    mark = {status.incarnation, status.synced_sequence, generate_nonce(),
+            status.last_recovery_time};
+  }
 }
 
 std::optional<RevertDetector::Action> RevertDetector::record_answer(

@@ -65,8 +65,12 @@ std::optional<WitnessRecord> WitnessStore::find_record(ShardId shard_id) const {
     SyncMark& mark = member.sync_mark;
     for (const auto& [other_id, other_entry] : entries_) {
       for (const WitnessedMember& other : other_entry.record.members) {
-        if (other.node_name == member.node_name && other.sync_mark.incarnation == mark.incarnation)
-          mark.synced_sequence = std::max(mark.synced_sequence, other.sync_mark.synced_sequence);
+        const SyncMark& other_mark = other.sync_mark;
+        if (other.node_name == member.node_name && other_mark.incarnation == mark.incarnation &&
+            other_mark.synced_sequence > mark.synced_sequence &&
+            !other_mark.precedes_recovery(mark.last_recovery_time)) {
+          mark = other_mark;
+        }
       }
     }
   }

@@ -47,7 +47,7 @@ class WitnessStore {
   WitnessStore(std::string node_name, WitnessMemory& memory, FileSystem* file_system);
 
   // A journal serves all shards of a log node, so each sync mark in the result is the highest that
-  // any record has for that incarnation.
+  // any record has for that incarnation, except from before a later forced recovery.
   std::optional<WitnessRecord> find_record(ShardId shard_id) const;
 
   // Returns the record's slot, which the caller may use until release_record(). Returns null, and

@@ -395,6 +395,7 @@ LogStatus HostedLog::make_status() {
   const MonotonicTime now = context_.environment.get_time();
   LogStatus status = acceptor_.get_status(now);
   status.has_explicit_machine = context_.options.has_explicit_machine;
+  status.last_recovery_time = context_.last_recovery_time;
   status.acknowledged_end = std::min(acknowledged_end_, status.end);
   status.sequence = context_.make_status_sequence(now);
   if (shard_time_offset_ms_) {

@@ -14,6 +14,13 @@
 namespace keelkv::log {
 namespace {
 
+// Returns get_epoch_time() of the last forced recovery that `log` has followed, or 0.
+std::uint64_t get_recovery_time(const HostedLog& log) {
+  const AcceptorState& state = log.get_acceptor().get_state();
+  const Epoch epoch = get_recovery_epoch(state.membership);
+  return epoch <= state.followed_epoch ? get_epoch_time(epoch) : 0;
+}
+
 class LogServiceImplementation final : public LogService {
  public:
   LogServiceImplementation(LogServiceOptions options, LogStorage& storage, Environment& environment)
@@ -28,7 +35,9 @@ class LogServiceImplementation final : public LogService {
       context_.lease_grantor.earlier_expiry = now + lease_duration;
     }
     for (const ShardId shard_id : context_.storage.list_logs()) {
-      KEELKV_RETURN_IF_ERROR(activate_log(shard_id).log->get_acceptor().load(now));
+      HostedLog& log = *activate_log(shard_id).log;
+      KEELKV_RETURN_IF_ERROR(log.get_acceptor().load(now));
+      record_recovery_time(log);
     }
     // Each log's state now carries the damage, and a log that is missing counts as damaged.
     if (context_.storage.is_damaged()) context_.storage.clear_damaged();
@@ -72,7 +81,10 @@ class LogServiceImplementation final : public LogService {
       if (const auto* watch = std::get_if<Watch>(&message->body)) check_sync_mark(watch->sync_mark);
       const std::shared_ptr<HostedLog>& log = activate_log(message->shard_id).log;
       log->handle_message(connection, *message);
-      if (std::holds_alternative<Lead>(message->body)) catch_up_.handle_lead(message->shard_id);
+      if (std::holds_alternative<Lead>(message->body)) {
+        record_recovery_time(*log);
+        catch_up_.handle_lead(message->shard_id);
+      }
       if (log->is_behind()) catch_up_.add_log(log);
     }
   }
@@ -274,6 +286,17 @@ class LogServiceImplementation final : public LogService {
     return MonotonicTime::max();
   }
 
+  void record_recovery_time(const HostedLog& log) {
+    if (reach_injection_point("bug_omit_recovery_from_sync_mark")) return;
+    context_.last_recovery_time = std::max(context_.last_recovery_time, get_recovery_time(log));
+  }
+
+  // A forced recovery that has followed `mark` has accepted whatever the log had lost by then.
+  static bool is_recovered_since(const HostedLog& log, const SyncMark& mark) {
+    return mark.precedes_recovery(get_recovery_time(log)) &&
+           !reach_injection_point("bug_damage_recovered_log");
+  }
+
   void check_sync_mark(const SyncMark& mark) {
     LogStorage& storage = context_.storage;
     if (mark.incarnation != storage.get_incarnation() ||
@@ -281,6 +304,11 @@ class LogServiceImplementation final : public LogService {
         reach_injection_point("bug_ignore_sync_mark")) {
       return;
     }
+    const std::vector<ShardId> shard_ids = list_logs();
+    const auto is_recovered = [&](ShardId shard_id) {
+      return is_recovered_since(*registrations_.at(shard_id).log, mark);
+    };
+    if (!shard_ids.empty() && std::ranges::all_of(shard_ids, is_recovered)) return;
     reach_injection_point("log_revert_detected");
     log_warning(
         "this machine was reverted, and will be repaired from the other sites: the journal ends at "
@@ -289,7 +317,7 @@ class LogServiceImplementation final : public LogService {
     ++context_.counters.revert_count;
     for (const ShardId shard_id : storage.list_logs()) {
       HostedLog& log = *activate_log(shard_id).log;
-      log.get_acceptor().mark_damaged();
+      if (!is_recovered(shard_id)) log.get_acceptor().mark_damaged();
       log.schedule_status();
     }
     storage.replace_incarnation(mark.nonce);

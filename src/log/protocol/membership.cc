@@ -42,9 +42,18 @@ bool confirms_predecessor(const Membership& membership, const Member& successor)
          });
 }
 
+std::uint64_t get_recovery_count(Epoch epoch) { return std::uint64_t{epoch} >> kEpochTimeBits; }
+
+std::uint64_t get_epoch_time(Epoch epoch) {
+  return std::uint64_t{epoch} % (std::uint64_t{1} << kEpochTimeBits);
+}
+
+Epoch get_recovery_epoch(const Membership& membership) {
+  return std::ranges::min_element(membership, {}, &Member::move_epoch)->move_epoch;
+}
+
 bool was_forced_after(const Membership& membership, Epoch epoch) {
-  return std::ranges::all_of(membership,
-                             [epoch](const Member& member) { return member.move_epoch > epoch; });
+  return get_recovery_epoch(membership) > epoch;
 }
 
 std::optional<std::size_t> find_member_index(const Membership& membership,

@@ -81,6 +81,17 @@ void merge_membership(Membership& membership, const Membership& other);
 // with a predecessor.
 bool confirms_predecessor(const Membership& membership, const Member& successor);
 
+// The bits of an epoch above these count the forced recoveries, so no clock can outrank one. Tools
+// read an epoch as a double, which is exact for the first 63.
+inline constexpr int kEpochTimeBits = 47;
+
+std::uint64_t get_recovery_count(Epoch epoch);
+// The result is at least the wall clock of the last election that skipped epochs.
+std::uint64_t get_epoch_time(Epoch epoch);
+
+// Returns the epoch of the last forced recovery, or a later one once all members have moved.
+Epoch get_recovery_epoch(const Membership& membership);
+
 // Returns true if a forced recovery has followed `epoch`, or all members have moved since.
 bool was_forced_after(const Membership& membership, Epoch epoch);
 

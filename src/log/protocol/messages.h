@@ -88,6 +88,9 @@ struct LogStatus {
   // The node has acknowledged no later position. It is {0, 0} if that is unknown.
   Position acknowledged_end;
   Position witnessed_commit;  // This is the highest Watch::witnessed_commit among its watchers.
+  // This is the highest get_epoch_time() of a forced recovery that any log of the node has
+  // followed, or 0. Release 0.5 reports nothing.
+  std::optional<std::uint64_t> last_recovery_time;
 };
 
 // Asks for the status once.
@@ -110,6 +113,13 @@ struct SyncMark {
   Incarnation incarnation = 0;
   std::uint64_t synced_sequence = 0;
   std::uint64_t nonce = 0;  // It is random. It seeds the next incarnation of a reverted node.
+  // This is LogStatus::last_recovery_time when the node reported `synced_sequence`.
+  std::optional<std::uint64_t> last_recovery_time;
+
+  // Returns true if the node has followed a forced recovery since it reported this mark.
+  bool precedes_recovery(std::optional<std::uint64_t> recovery_time) const {
+    return last_recovery_time && last_recovery_time < recovery_time;
+  }
 };
 
 // Asks for a LogStatus now and after every important change. It is repeated periodically.

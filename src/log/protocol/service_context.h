@@ -20,6 +20,7 @@ struct ServiceContext {
   AcknowledgementReporter acknowledgement_reporter;
   LogServiceCounters counters;
   std::uint64_t last_status_sequence = 0;
+  std::uint64_t last_recovery_time = 0;  // See LogStatus::last_recovery_time.
   MonotonicTime last_poll_time;
   MonotonicTime last_stall_end;
 

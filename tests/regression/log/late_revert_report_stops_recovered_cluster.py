@@ -25,7 +25,6 @@ from regression.support.recovery_helpers import (
     write_value,
 )
 
-KNOWN_ISSUE = "late revert report stops recovered cluster"
 IS_SOAK = True
 WRITE_COUNT = 1000
 

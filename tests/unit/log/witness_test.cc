@@ -71,6 +71,18 @@ TEST_F(WitnessTest, RecordHasHighestSyncMarkOfAllShardsForItsIncarnation) {
   EXPECT_EQ(store_->find_record(kShardId)->members.at(0).sync_mark.synced_sequence, 50);
 }
 
+TEST_F(WitnessTest, MarkFromBeforeForcedRecoveryReplacesNoLaterOne) {
+  store_->store_record({.shard_id = 1, .members = {{"log-a1", {1, 900, 4, 0}}}});
+  store_->store_record({.shard_id = 2, .members = {{"log-a1", {1, 30, 5, 77}}}});
+  store_->store_record({.shard_id = 3, .members = {{"log-a1", {1, 20, 6, 0}}}});
+  store_->write_file();
+  reboot_machine();
+  const SyncMark mark = store_->find_record(2)->members.at(0).sync_mark;
+  EXPECT_EQ(mark.synced_sequence, 30);
+  EXPECT_EQ(mark.last_recovery_time, 77);
+  EXPECT_EQ(store_->find_record(3)->members.at(0).sync_mark.last_recovery_time, 0);
+}
+
 TEST_F(WitnessTest, TornWriteLeavesOldOrNewRecord) {
   bool has_failed = true;
   for (std::uint64_t operation_count = 0; has_failed; ++operation_count) {
