@@ -120,6 +120,20 @@ TEST_P(ExclusionRule, ExcludedMemberCountsTowardNoLease) {
       "the leader confirms no read after the lease of log-c1 has expired");
 }
 
+// The rebooted log-c1 waits out the lease that it may have granted to the former leader.
+TEST_P(ExclusionRule, LeaderWaitsForForeignLeaseOfReturningMember) {
+  start_with_bug("bug_reconfigure_during_foreign_lease", {.client = {.lease_duration = 1s}});
+  get_log_node(kSiteC).lose_power();
+  get_data_node(kSiteA).get_application().start_handover(kShardId, "data-b1");
+  run_for(3s);
+  const Epoch epoch = get_session(kSiteB).get_epoch();
+  get_log_node(kSiteC).start();
+  run_for(3s);
+  EXPECT_TRUE(get_log_node(kSiteC).get_service()->is_voting(kShardId));
+  require(get_session(kSiteB).get_epoch() <= epoch + 2,
+          "one reconfiguration readmits log-c1, and one names its incarnation");
+}
+
 TEST_P(ExclusionRule, OnlyTieBreakerBypassesRemainingMember) {
   start_with_bug("bug_bypass_without_tie_breaker");
   exclude_member_a();

@@ -22,11 +22,6 @@ struct Draft {
   }
 };
 
-bool is_leased_to_other(const LogStatus& status, const ElectionInput& input) {
-  return status.state.promised_proposer != input.proposer &&
-         !has_lease_ended(status.lease, input.lease_evidence);
-}
-
 // Returns true if an earlier forced recovery has left out a member that is still missing. Counting
 // another one would let this branch outrank a later recovery from that member.
 bool is_repeated_recovery(const Membership& membership, const MemberReports& reports) {
@@ -77,7 +72,7 @@ void read_statuses(const ElectionInput& input, Draft& draft) {
       if (status == nullptr) continue;
       draft.highest_epoch = std::max({draft.highest_epoch, status->state.promised_epoch,
                                       status->latest_commit.epoch, status->watcher_epoch});
-      if (!is_leased_to_other(*status, input)) continue;
+      if (!is_leased_to_other(*status, input.proposer, input.lease_evidence)) continue;
       status = nullptr;
       draft.has_foreign_lease = true;
     }

@@ -194,7 +194,11 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
       failure_ = "another copy has been elected";
       return;
     }
-    needs_reconfiguration |= status->incarnation != member.incarnation ||
+    // No election can name the new incarnation of a member that honors another copy's lease.
+    const bool can_name_member =
+        !is_serving || !is_leased_to_other(*status, proposer_, members_.get_lease_evidence()) ||
+        reach_injection_point("bug_reconfigure_during_foreign_lease");
+    needs_reconfiguration |= (status->incarnation != member.incarnation && can_name_member) ||
                              status->state.promised_epoch > epoch ||
                              status->latest_commit.epoch > epoch || status->watcher_epoch > epoch;
   }

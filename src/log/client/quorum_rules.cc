@@ -84,6 +84,11 @@ MemberHealth get_member_health(const Member& member, const LogStatus* status) {
   return is_voting ? MemberHealth::kVoting : MemberHealth::kRecovering;
 }
 
+bool is_leased_to_other(const LogStatus& status, ProposerId proposer,
+                        const LeaseEvidence& evidence) {
+  return status.state.promised_proposer != proposer && !has_lease_ended(status.lease, evidence);
+}
+
 bool has_election_quorum(const Membership& membership, const MemberReports& reports) {
   const auto count = [&](MemberHealth health) {
     return count_members(membership, reports, health);

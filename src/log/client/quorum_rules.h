@@ -69,6 +69,10 @@ MemberHealth get_member_health(const Member& member, const LogStatus* status);
 // Returns true if `status` describes data that a forced recovery has made obsolete.
 bool has_obsolete_data(const Member& member, const LogStatus& status);
 
+// Returns true if the node with `status` refuses `proposer` because of another copy's lease.
+bool is_leased_to_other(const LogStatus& status, ProposerId proposer,
+                        const LeaseEvidence& evidence);
+
 // Two voting members, or all three with at most one damaged.
 bool has_election_quorum(const Membership& membership, const MemberReports& reports);
 

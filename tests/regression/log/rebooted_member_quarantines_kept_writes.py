@@ -16,7 +16,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "rebooted member quarantines kept writes"
 IS_SOAK = True
 INCREMENT_COUNT = 100
 
