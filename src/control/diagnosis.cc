@@ -66,6 +66,19 @@ log::Position find_missing_commit(const ClusterView& view, ShardId shard_id) {
   return commit;
 }
 
+// Returns true if a copy can be elected by the members that it reaches. That can be so without two
+// voting members, as through an exclusion or a predecessor.
+bool has_electable_copy(const ClusterView& view, ShardId id) {
+  return std::ranges::any_of(view.list_copies(id), [&view](const LocatedCopy& copy) {
+    const auto count_quorum = [&](bool is_available) {
+      return std::ranges::count_if(copy.status->log_members, [&](const log::MemberStatus& member) {
+        return member.is_in_quorum && view.is_available(member.node.name) == is_available;
+      });
+    };
+    return !copy.status->is_stalled && count_quorum(true) > 0 && count_quorum(false) == 0;
+  });
+}
+
 class Diagnosis {
  public:
   explicit Diagnosis(const ClusterState& state) : state_(state), view_(state.view) {}
@@ -434,6 +447,17 @@ class Diagnosis {
       return add_shard_problem(id, "no primary, and no reachable copy", "start a data node",
                                kCritical);
     }
+    if (const auto follower =
+            std::ranges::find_if(members, &log::MemberStatus::is_following_leader);
+        follower != members.end()) {
+      return add_shard_problem(
+          id,
+          fmt::format(
+              "no primary is reachable from this node, but the log member on {} follows one",
+              follower->node.name),
+          "if this persists, repair the route to the unreachable data nodes, or ask another node",
+          kCritical);
+    }
     std::vector<std::string> descriptions;
     std::map<MemberHealth, std::vector<std::string>> nodes;
     std::vector<std::string> required_nodes;
@@ -456,6 +480,8 @@ class Diagnosis {
       advice +=
           ", and keep the data nodes running; only if that is impossible, see `keelkv cluster "
           "force-recover`";
+    } else if (!missing_nodes.empty() && has_electable_copy(view_, id)) {
+      advice += fmt::format(", and start or reconnect {}", fmt::join(missing_nodes, " and "));
     } else if (nodes[MemberHealth::kVoting].size() < log::kQuorumSize && !missing_nodes.empty()) {
       advice = fmt::format(
           "start or reconnect {}; only if that is impossible, see `keelkv cluster "
@@ -549,7 +575,10 @@ bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node) {
 bool needs_forced_recovery(const ClusterState& state, ShardId shard_id) {
   const ClusterView& view = state.view;
   const std::vector<log::MemberStatus> members = list_log_members(view, shard_id);
-  if (members.empty() || view.find_primary(shard_id)) return false;
+  if (members.empty() || view.find_primary(shard_id) ||
+      std::ranges::any_of(members, &log::MemberStatus::is_following_leader)) {
+    return false;
+  }
   if (find_missing_commit(view, shard_id).lsn > 0) return true;
   std::map<MemberHealth, std::size_t> counts;
   for (const log::MemberStatus& member : members) {
@@ -559,6 +588,7 @@ bool needs_forced_recovery(const ClusterState& state, ShardId shard_id) {
     }
     ++counts[member.health];
   }
+  if (counts[MemberHealth::kUnreachable] > 0 && has_electable_copy(view, shard_id)) return false;
   const std::size_t max_damaged_count = lacks_non_members(state) ? 0 : 1;
   return counts[MemberHealth::kVoting] < log::kQuorumSize &&
          (counts[MemberHealth::kUnreachable] > 0 ||
@@ -570,7 +600,9 @@ std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId
   if (!copy) return {};
   std::vector<log::MemberStatus> members = copy->status->log_members;
   for (log::MemberStatus& member : members) {
-    if (!view.is_available(member.node.name)) member.health = MemberHealth::kUnreachable;
+    if (view.is_available(member.node.name)) continue;
+    member.health = MemberHealth::kUnreachable;
+    member.is_following_leader = false;
   }
   return members;
 }

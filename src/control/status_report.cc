@@ -63,6 +63,7 @@ Json describe_log_members(const ClusterView& view, ShardId shard_id) {
     members.push_back({{"node", member.node.name},
                        {"health", get_health_name(member.health)},
                        {"is_excluded", member.is_excluded},
+                       {"is_following_primary", member.is_following_leader},
                        {"is_unreadable", member.is_unreadable},
                        {"is_snapshot_corrupt", member.is_snapshot_corrupt},
                        {"last_lsn", member.end.lsn},

@@ -52,7 +52,8 @@ KEELKV_MAP_STRUCT(log::CreateLog, CreateLog, membership);
 KEELKV_MAP_STRUCT(log::DeleteLog, DeleteLog, leader_epoch, membership, history);
 KEELKV_MAP_STRUCT(log::CommitLoss, CommitLoss, missing, discarded);
 KEELKV_MAP_STRUCT(log::MemberStatus, MemberStatus, node, health, end, snapshot_lsn, is_excluded,
-                  has_conflicting_log, is_unreadable, is_snapshot_corrupt, is_promise_required);
+                  has_conflicting_log, is_unreadable, is_snapshot_corrupt, is_promise_required,
+                  is_following_leader, is_in_quorum);
 
 KEELKV_MAP_STRUCT(log::BeginUpload, BeginUpload, shard);
 KEELKV_MAP_STRUCT(log::SnapshotDescription, SnapshotDescription, lsn, epoch, timestamp, metadata);

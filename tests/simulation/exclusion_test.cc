@@ -65,6 +65,53 @@ TEST_F(LogScenario, CopyOnMachineOfItsMemberIsNoTieBreaker) {
   get_log_node(kSiteC).start();
 }
 
+TEST_F(LogScenario, TieBreakerReportsQuorumWithSoleSourceBeforeItsElection) {
+  start();
+  get_log_node(kSiteA).kill();
+  run_for(2s);
+  get_log_node(kSiteB).lose_power();
+  run_for(3s);
+  const auto has_quorum = [this](std::size_t index) {
+    return get_session(index).get_status().members[kSiteC].is_in_quorum;
+  };
+  EXPECT_FALSE(has_quorum(kSiteB));
+  get_log_node(kSiteB).start();
+  ASSERT_TRUE(cluster_->get_scheduler().run_until(
+      1s,
+      [this] {
+        return get_session(kSiteB).get_status().members[kSiteB].health ==
+               log::MemberHealth::kRecovering;
+      },
+      10us));
+  EXPECT_TRUE(has_quorum(kSiteB));
+  EXPECT_FALSE(has_quorum(kSiteC));
+  EXPECT_TRUE(commits_within(2s));
+  get_log_node(kSiteA).start();
+}
+
+TEST_F(LogScenario, CopyReportsMemberThatFollowsUnreachableLeader) {
+  start();
+  for (const char* name : {"data-b1", "log-b1"}) {
+    for (const char* other_name : {"data-a1", "log-a1"})
+      cluster_->get_network().cut_path(name, other_name);
+  }
+  run_for(4s);
+  const auto is_following = [this] {
+    return get_session(kSiteB).get_status().members[kSiteC].is_following_leader;
+  };
+  EXPECT_FALSE(get_session(kSiteB).get_status().has_live_leader);
+  EXPECT_TRUE(is_following());
+  get_session(kSiteB).set_eligible(false);
+  for (const std::size_t index : {kSiteA, kSiteC}) get_data_node(index).kill();
+  run_for(1s);
+  EXPECT_FALSE(is_following());
+  get_session(kSiteB).set_eligible(true);
+  for (const char* name : {"data-b1", "log-b1"}) {
+    for (const char* other_name : {"data-a1", "log-a1"})
+      cluster_->get_network().restore_path(name, other_name);
+  }
+}
+
 class ExclusionRule : public MutatedLogScenario {
  protected:
   void exclude_member_a() {

@@ -57,6 +57,13 @@ bool is_log_deleted(const Json& shard) { return shard.value("is_log_deleted", fa
 
 bool is_unreadable(const Json& member) { return member.value("is_unreadable", false); }
 
+// Returns whether `log` may have a primary that the reporting node cannot reach.
+bool has_following_member(const Json& log) {
+  return std::ranges::any_of(log.at("log_members"), [](const Json& member) {
+    return member.value("is_following_primary", false);
+  });
+}
+
 // Returns the object that describes the log of the shard `name`, or nullptr.
 const Json* find_log_status(const Json& status, const std::string& name) {
   return name == kSystemShardName ? &status.at("cluster")
@@ -108,8 +115,8 @@ std::string describe_undiagnosed_shards(const Json& status) {
 }
 
 // Returns whether the answer to which shards need a forced recovery may be about to change: a shard
-// has no primary and needs none, and either no shard does, or the nodes disagree on whether one of
-// its members is reachable.
+// has no primary and needs none, and either no shard does, or the nodes disagree on whether its
+// primary or one of its members is reachable.
 bool is_diagnosis_pending(const Json& status) {
   bool needs_recovery = false;
   bool is_undiagnosed = false;
@@ -119,6 +126,7 @@ bool is_diagnosis_pending(const Json& status) {
     if (!log.at(primary_key).is_null() || log.at("needs_forced_recovery") || is_log_deleted(log))
       return;
     is_undiagnosed = true;
+    is_disputed |= has_following_member(log);
     for (const Json& member : log.at("log_members")) {
       const Json* node = find_element(status.at("nodes"), "name", member.at("node"));
       is_disputed |=
@@ -456,7 +464,12 @@ Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool ac
   KEELKV_ASSIGN_OR_RETURN(Json status, fetch_status_with_newest_map());
   const MonotonicTime deadline =
       std::min(deadline_, MonotonicClock::now() + kFailureDetectionTimeout);
-  while (!shard_id && is_diagnosis_pending(status) && MonotonicClock::now() < deadline) {
+  const auto is_pending = [&] {
+    if (!shard_id) return is_diagnosis_pending(status);
+    const Json* shard = find_shard_status(status, *shard_id);
+    return shard != nullptr && !has_primary(*shard) && has_following_member(*shard);
+  };
+  while (is_pending() && MonotonicClock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
     KEELKV_ASSIGN_OR_RETURN(status, fetch_status_with_newest_map());
   }
@@ -523,7 +536,8 @@ Result<bool> ClusterOperations::recover_selection(const Json& status, const Json
   const bool recovers_system = !shard_id && cluster.at("needs_forced_recovery");
   if (recovers_system) add_shard(kSystemShardName, cluster.at("log_members"));
   for (const Json& shard : shards) {
-    if (shard_id ? !has_primary(shard) : shard.at("needs_forced_recovery").get<bool>()) {
+    if (shard_id ? !has_primary(shard) && !has_following_member(shard)
+                 : shard.at("needs_forced_recovery").get<bool>()) {
       add_shard(shard.at("id").dump(), shard.at("log_members"));
     }
   }

@@ -97,6 +97,19 @@ void ElectionGuard::mark_required_members(std::vector<MemberStatus>& members) co
   }
 }
 
+void ElectionGuard::mark_quorum(ProposerId proposer, std::vector<MemberStatus>& members) const {
+  if (members.empty()) return;
+  ElectionInput input{.proposer = proposer,
+                      .membership = *members_.get_membership(),
+                      .reports = members_.get_reports()};
+  input.predecessor_reports = members_.get_predecessor_reports(input.membership);
+  restrict_election(input);
+  input.revert_evidence = members_.get_detector().predict_evidence(members_.make_view());
+  if (!can_win_after_leases(input)) return;
+  for (std::size_t index = 0; index < kMemberCount; ++index)
+    members[index].is_in_quorum = input.reports[index] != nullptr;
+}
+
 bool ElectionGuard::may_hold_lost_commit(const ElectionInput& input, std::size_t index) const {
   if (reach_injection_point(members_.has_seen_leader() ? "bug_trust_reconnected_member"
                                                        : "bug_elect_without_slow_member")) {

@@ -38,6 +38,9 @@ class ElectionGuard {
   // Sets MemberStatus::is_promise_required.
   void mark_required_members(std::vector<MemberStatus>& members) const;
 
+  // Sets MemberStatus::is_in_quorum for the copy that campaigns as `proposer`.
+  void mark_quorum(ProposerId proposer, std::vector<MemberStatus>& members) const;
+
   CommitLoss get_commit_loss() const;
 
  private:

@@ -190,6 +190,11 @@ std::optional<Election> plan_election(const ElectionInput& input) {
   return input.may_force ? plan_forced_election(input, draft) : std::nullopt;
 }
 
+bool can_win_after_leases(const ElectionInput& input) {
+  Draft draft = make_draft(input);
+  return plan_outvoting(input, draft) && can_win_without_force(input, draft);
+}
+
 std::optional<Election> plan_member_move(const ElectionInput& input, const NodeAddress& node,
                                          const LogStatus* status) {
   Draft draft = make_draft(input);

@@ -42,6 +42,9 @@ struct ElectionInput {
 // succeed.
 std::optional<Election> plan_election(const ElectionInput& input);
 
+// Returns true if the reports allow a regular election once their leases have ended.
+bool can_win_after_leases(const ElectionInput& input);
+
 // Plans a reconfiguration in which `node`, with `status`, takes over from the member in its site.
 std::optional<Election> plan_member_move(const ElectionInput& input, const NodeAddress& node,
                                          const LogStatus* status);

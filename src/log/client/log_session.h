@@ -100,6 +100,9 @@ struct MemberStatus {
   bool is_unreadable = false;  // It keeps failing to read the next entry that this copy needs.
   bool is_snapshot_corrupt = false;  // It refers to the snapshot at `snapshot_lsn`.
   bool is_promise_required = false;  // This copy can win no election without it.
+  bool is_following_leader = false;  // It honors the unexpired lease of an elected leader.
+  // There is no live leader, and this copy can win with such members once the leases have ended.
+  bool is_in_quorum = false;
 
   bool operator==(const MemberStatus&) const = default;
 };

@@ -108,6 +108,10 @@ SessionStatus summarize_members(const MemberTracker& members) {
       summary.members.back().has_conflicting_log = conflict->node_names.contains(member.node.name);
     }
     if (status == nullptr) continue;
+    summary.members.back().is_following_leader =
+        status->leader_epoch != 0 && status->leader_epoch == status->state.promised_epoch &&
+        status->lease.is_unexpired() &&
+        !has_lease_ended(status->lease, members.get_lease_evidence());
     const bool is_obsolete = has_obsolete_data(member, *status);
     // Another forced recovery would adopt such a log.
     if (!is_obsolete || status->end > find_latest_end(*members.get_membership(), reports))

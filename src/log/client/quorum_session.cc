@@ -385,7 +385,10 @@ void QuorumSession::update_status() {
   for (std::size_t index = 0; index < status.members.size(); ++index)
     status.members[index].is_unreadable = is_unreadable[index];
   guard_.mark_conflicting_source(applied_, status.members);
-  if (!status.has_live_leader) guard_.mark_required_members(status.members);
+  if (!status.has_live_leader) {
+    guard_.mark_required_members(status.members);
+    if (is_eligible_) guard_.mark_quorum(proposer_, status.members);
+  }
   status.commit_loss = guard_.get_commit_loss();
   is_caught_up_ |=
       has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn && is_commit_lsn_known();

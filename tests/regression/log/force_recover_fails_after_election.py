@@ -22,7 +22,6 @@ from regression.scenario import (
 )
 from regression.support.recovery_helpers import get_address_by_site, try_write
 
-KNOWN_ISSUE = "force recover fails after election"
 IS_SOAK = True
 
 

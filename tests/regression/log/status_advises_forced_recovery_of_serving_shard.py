@@ -19,7 +19,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "status advises forced recovery of serving shard"
 IS_SOAK = True
 
 

@@ -17,7 +17,6 @@ from regression.support.recovery_helpers import (
     write_value,
 )
 
-KNOWN_ISSUE = "status advises needless forced recovery"
 IS_SOAK = True
 
 

@@ -211,6 +211,44 @@ TEST(Diagnosis, ForcedRecoveryIsNeededOnlyIfNoElectionCanSucceed) {
   EXPECT_TRUE(is_needed({kVoting, kDamaged, kDamaged}));
 }
 
+// Has a shard of which data-c1 reaches no primary and only one voting member.
+class ShardWithOneVoter : public testing::Test {
+ protected:
+  ShardWithOneVoter() {
+    for (const char* node : {"data-a1", "log-a1"}) cluster_.set_reachable(node, false);
+    for (const char* node : {"data-b1", "data-c1"}) {
+      get_members(node)[0].health = log::MemberHealth::kUnreachable;
+      get_members(node)[1].health = log::MemberHealth::kRecovering;
+    }
+  }
+
+  std::vector<log::MemberStatus>& get_members(const std::string& node) {
+    return cluster_.view.nodes.at(node).copies.at(0).log_members;
+  }
+  bool is_recovery_needed() { return needs_forced_recovery(make_state(cluster_), 0); }
+
+  ModelCluster cluster_{1, 1};
+};
+
+TEST_F(ShardWithOneVoter, NeedsNoForcedRecoveryWhileAnyCopyHasQuorum) {
+  for (const char* node : {"data-b1", "data-c1"}) {
+    EXPECT_TRUE(is_recovery_needed());
+    for (const std::size_t index : {1, 2}) get_members(node)[index].is_in_quorum = true;
+    EXPECT_FALSE(is_recovery_needed());
+    // The copy has yet to notice that log-a1 is unreachable.
+    get_members(node)[0].is_in_quorum = true;
+  }
+  EXPECT_TRUE(is_recovery_needed());
+}
+
+TEST_F(ShardWithOneVoter, NeedsNoForcedRecoveryWhileReachableMemberFollowsPrimary) {
+  for (const char* node : {"data-b1", "data-c1"}) get_members(node)[0].is_following_leader = true;
+  EXPECT_TRUE(is_recovery_needed());
+  for (const char* node : {"data-b1", "data-c1"}) get_members(node)[2].is_following_leader = true;
+  EXPECT_FALSE(is_recovery_needed());
+  EXPECT_THAT(describe_problems(cluster_), Contains(HasSubstr("log-c1 follows one")));
+}
+
 // Has a shard without a primary, whose copies and members all end at {2, 100}.
 class UnsavedReplica : public testing::Test {
  protected:
