@@ -37,3 +37,6 @@ The same holds whenever a site is down, and a log process elsewhere restarts tog
 | `reverted_members.pml` | `BUG_RESUME_WITNESSED_OBSERVATION` |
 | `WitnessOfRevert.MemberRevertedToStateOfWitnessesNeedsThirdMember`, `WitnessFaults.RevertToStateOfWitnessesLosesNoCommit` | `bug_resume_witnessed_observation` |
 | `test_member_reverted_to_state_of_its_witness_waits_for_the_other_holder`, and the script `reverted_log_machine_loses_acknowledged_write` | The script read the old value before the fix |
+
+After this and the neighboring fixes of the log, `UnreachableSiteFaults` no longer exposed `bug_trust_restarted_tie_breaker` in its 1,000 seeds, and did in one of the next 900.
+`BypassFaults` now searches for it with the faults that it needs: 87 of 100 seeds expose it, and 300 pass without it.

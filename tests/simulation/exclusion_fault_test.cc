@@ -11,6 +11,7 @@ namespace {
 
 constexpr ShardId kShardId = 0;
 constexpr int kFaultCount = 40;
+constexpr int kBypassCount = 5;
 
 class UnreachableSiteFaults {
  public:
@@ -172,6 +173,52 @@ TEST(UnreachableSiteFaults, HistoryIsConsistentAndRecovers) {
   expect_seeds_pass({.first = 0, .count = 40}, run_with_unreachable_site);
 }
 
+// Two members bypass a stopped sole source, which returns when one is down and the other empty.
+RunResult run_with_bypasses(std::uint64_t seed) {
+  InjectionScope::get_current().enable_bug("bug_ignore_commit_evidence");
+  Cluster cluster(seed, {.client = {.lease_duration = 100ms}});
+  Scheduler& scheduler = cluster.get_scheduler();
+  RecordApplication application(cluster, {.mean_write_interval = 20ms});
+  cluster.start(application);
+  cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
+  const auto run_for_random_time = [&] { scheduler.run_until(scheduler.draw_duration(1ms, 2s)); };
+  for (int count = 0; count < kBypassCount; ++count) {
+    if (!scheduler.run_until(10s, [&] { return cluster.are_all_members_voting(); })) break;
+    const std::size_t index = scheduler.draw_index(log::kMemberCount);
+    SimulatedLogNode& excluded = cluster.get_log_node((index + 1) % log::kMemberCount);
+    SimulatedLogNode& source = cluster.get_log_node((index + 2) % log::kMemberCount);
+    excluded.kill();
+    run_for_random_time();
+    source.kill();
+    excluded.start();
+    run_for_random_time();
+    if (scheduler.draw_chance(0.5)) {
+      cluster.get_data_node(index).kill();
+      cluster.get_data_node(index).start(application);
+    }
+    excluded.kill();
+    cluster.get_log_node(index).wipe_disk();
+    run_for_random_time();
+    source.start();
+    cluster.get_log_node(index).start();
+    run_for_random_time();
+    excluded.start();
+    run_for_random_time();
+  }
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+TEST(BypassFaults, HistoryIsConsistentAndRecovers) {
+  expect_seeds_pass({.first = 0, .count = 20}, run_with_bypasses);
+}
+
+// UnreachableSiteFaults exposes this bug in less than one of 1,000 seeds.
+TEST(BypassFaults, TrustInRestartedTieBreakerIsFound) {
+  expect_bug_is_found("bug_trust_restarted_tie_breaker", 1000, run_with_bypasses);
+}
+
 class QuorumBugs : public testing::TestWithParam<const char*> {};
 
 TEST_P(QuorumBugs, IsFoundByRandomFaults) {
@@ -180,7 +227,6 @@ TEST_P(QuorumBugs, IsFoundByRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(, QuorumBugs,
                          testing::Values("bug_bypass_without_tie_breaker", "bug_forget_bypass",
-                                         "bug_trust_restarted_tie_breaker",
                                          "bug_trust_rebooted_member"),
                          [](const auto& test) { return std::string(test.param); });
 
