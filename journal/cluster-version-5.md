@@ -15,6 +15,7 @@ released without them. A rolling upgrade from it would have sent its nodes messa
 | ACL rules that name the new internal commands | Disable the user | Version 5 |
 | `read_promise_epoch`, `TransactionStatus`, `receiver_id`, `has_observed_upgrade` | Ignore them, as Protobuf fields | Unchanged. No promise is granted before version 5, so a rollback may drop the first. |
 | Replies above 1 MiB in receipts | Read them. As a primary it expires an origin above 64 MiB of replies. | Unchanged |
+| Locks and decisions in an archive | `restore --replace` deleted every key and then aborted, in 5 of 5 runs. The list had missed this, and a model tester found it. | The catalog has format version 3 once the cluster requires version 5. |
 | `previous-cluster-version` | | An upgrade from version 4 no longer sets it. It made a backup distrust every earlier takeover, although 0.5.0 marks them. |
 
 **A resend at a lagging endpoint.** Nodes learn the version one by one. A router can send a transaction to an endpoint that knows version 5, and resend it to one that does not.

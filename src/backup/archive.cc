@@ -227,10 +227,12 @@ Status Archive::write_catalog(const Catalog& catalog) {
   const std::string payload = encode(numbered);
   const std::string copy_name = fmt::format("{}{:020}-{:016x}", kCatalogCopyDirectory,
                                             numbered.copy_number, compute_checksum(payload));
+  const std::uint32_t version =
+      catalog.has_cluster_version_5 ? kNewestArchiveFormatVersion : kArchiveFormatVersion;
   KEELKV_RETURN_IF_ERROR(
-      store_->put_object(copy_name, seal_object(copy_name, payload, Compression::kZstd)));
-  KEELKV_RETURN_IF_ERROR(
-      store_->replace_object(kCatalogName, seal_object(kCatalogName, payload, Compression::kZstd)));
+      store_->put_object(copy_name, seal_object(copy_name, payload, Compression::kZstd, version)));
+  KEELKV_RETURN_IF_ERROR(store_->replace_object(
+      kCatalogName, seal_object(kCatalogName, payload, Compression::kZstd, version)));
   for (const std::string& name : older_names) {
     // An old copy is harmless, and the next call tries again.
     if (!store_->delete_object(name)) break;

@@ -322,6 +322,7 @@ Status Archiver::write_catalog() {
   catalog_.writer_id = id_;
   if (catalog_.archive_id == 0) catalog_.archive_id = generate_random_integer() | 1;
   catalog_.has_had_hold |= requests_archive_hold(catalog_);
+  catalog_.has_cluster_version_5 |= map_.get_required_version() >= ClusterVersion::k5;
   expected_writer_ids_.insert(catalog_.writer_id);
   is_archive_writable_ = false;
   KEELKV_RETURN_IF_ERROR(archive_.write_catalog(catalog_));

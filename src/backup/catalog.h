@@ -106,7 +106,8 @@ struct Catalog {
   std::uint64_t copy_number = 0;
   // It is random, and identifies the log::ArchiveHold. Releases before 0.5 write 0.
   std::uint64_t archive_id = 0;
-  bool has_had_hold = false;  // A backup has requested the log::ArchiveHold.
+  bool has_had_hold = false;           // A backup has requested the log::ArchiveHold.
+  bool has_cluster_version_5 = false;  // The logs may have records of that version.
 };
 
 // A state from which a replay can start, and how far intact entries continue it.

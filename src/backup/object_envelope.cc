@@ -23,8 +23,8 @@ Result<std::string> decompress(const std::string& name, std::string_view bytes) 
 
 }  // namespace
 
-std::string seal_object(const std::string& name, std::string_view payload,
-                        Compression compression) {
+std::string seal_object(const std::string& name, std::string_view payload, Compression compression,
+                        std::uint32_t format_version) {
   std::string compressed;
   if (compression == Compression::kZstd) {
     compressed.resize(ZSTD_compressBound(payload.size()));
@@ -34,7 +34,7 @@ std::string seal_object(const std::string& name, std::string_view payload,
   }
   std::string bytes(kMagic);
   ByteWriter writer(bytes);
-  writer.write_fixed(kArchiveFormatVersion);
+  writer.write_fixed(format_version);
   writer.write_byte(std::to_underlying(compression));
   writer.write_bytes(payload);
   // The name is the seed, so that an object under another name is invalid.
@@ -51,10 +51,10 @@ Result<Object> open_object(const std::string& name, std::string_view bytes) {
     return make_error(ErrorCode::kCorruption, "checksum mismatch in archive object {}", name);
   }
   const auto version = reader.read_fixed<std::uint32_t>();
-  if (version == 0 || version > kArchiveFormatVersion) {
+  if (version == 0 || version > kNewestArchiveFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "archive object {} has format version {}, and this build reads 1 to {}", name,
-                      version, kArchiveFormatVersion);
+                      version, kNewestArchiveFormatVersion);
   }
   if (reader.read_byte() != std::to_underlying(Compression::kZstd)) {
     return Object{version, std::string(reader.get_remaining())};

@@ -6,6 +6,9 @@
 namespace keelkv::backup {
 
 inline constexpr std::uint32_t kArchiveFormatVersion = 2;
+// Only a catalog has this version, so that release 0.5 refuses the archive before it changes
+// anything. It would ignore the locks of transactions across shards, and abort at their decisions.
+inline constexpr std::uint32_t kNewestArchiveFormatVersion = 3;
 
 enum class Compression : std::uint8_t { kNone, kZstd };
 
@@ -15,7 +18,8 @@ struct Object {
 };
 
 // Returns the bytes to store under `name`.
-std::string seal_object(const std::string& name, std::string_view payload, Compression compression);
+std::string seal_object(const std::string& name, std::string_view payload, Compression compression,
+                        std::uint32_t format_version = kArchiveFormatVersion);
 // Fails with kCorruption unless `bytes` were sealed for `name`.
 Result<Object> open_object(const std::string& name, std::string_view bytes);
 

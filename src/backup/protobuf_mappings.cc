@@ -28,7 +28,7 @@ KEELKV_MAP_STRUCT(backup::SharedStateHistory, ArchiveCatalog::SharedStateHistory
                   changes);
 KEELKV_MAP_STRUCT(backup::Catalog, ArchiveCatalog, cluster_id, writer_id, creation_time,
                   expired_before, complete_until, version1_end_time, shards, shared_state,
-                  copy_number, archive_id, has_had_hold);
+                  copy_number, archive_id, has_had_hold, has_cluster_version_5);
 KEELKV_MAP_STRUCT(log::SnapshotSection, ArchivedSnapshotIndex::Section, tag, size_bytes, checksum);
 KEELKV_MAP_STRUCT(log::SnapshotIndex, ArchivedSnapshotIndex::Index, description, sections);
 KEELKV_MAP_STRUCT(backup::SectionLocation, ArchivedSnapshotIndex::SectionLocation, object_index,

@@ -7,7 +7,16 @@ from threading import Event
 
 import pytest
 
-from harness import ENDPOINT_KINDS, KEELKV, SITES, Connection, ReplyError, wait_until
+from harness import (
+    ENDPOINT_KINDS,
+    KEELKV,
+    SITES,
+    Connection,
+    ReplyError,
+    backup,
+    run_keelkv,
+    wait_until,
+)
 from harness.paths import RELEASED_KEELKV
 
 pytestmark = pytest.mark.prefers_memory
@@ -148,3 +157,22 @@ def test_requests_span_shards_only_after_finalization(start_cluster, kind):
         for pipeline in [*pipelines, [undeclared_write]]:
             wait_until(lambda: is_executed(pipeline), f"{pipeline} is executed")
         assert connection.execute("MGET", first, second) == ["2", "4"]
+
+
+def test_previous_release_refuses_the_archive_after_finalization(start_cluster, tmp_path):
+    cluster = start_cluster(executable=PREVIOUS_KEELKV)
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    archive = ["--archive", tmp_path / "archive"]
+    backup.write_keys(cluster, "before")
+    backup.run_backup_once(cluster, archive)
+    check = run_keelkv("restore", *archive, "--check", executable=PREVIOUS_KEELKV)
+    assert "has 20 keys" in check.stdout
+
+    cluster.run_cluster("finalize-upgrade", "--without-backup")
+    backup.run_backup_once(cluster, archive)
+    arguments = ["restore", *archive, "--replace", "--address", cluster.address]
+    restore = run_keelkv(*arguments, executable=PREVIOUS_KEELKV, check=False)
+    assert "has format version 3" in restore.stderr
+    assert backup.count_archived_keys(archive) == backup.count_keys(cluster) == 20
