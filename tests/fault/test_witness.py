@@ -73,7 +73,7 @@ def test_member_reverted_to_state_of_its_witness_waits_for_the_other_holder(clus
     restore_shared_memory(proof_path, proof)
     cluster.start_nodes("a", "b")
     wait_until(
-        lambda: any(shard["needs_forced_recovery"] for shard in cluster.get_status()["shards"]),
+        lambda: any(shard.get("needs_forced_recovery") for shard in cluster.get_status()["shards"]),
         "shard 0 waits",
     )
     time.sleep(UNAVAILABLE_S)
