@@ -6,6 +6,7 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "base/parallel.h"
+#include "log/client/quorum_rules.h"
 #include "log/protocol/entry_time.h"
 #include "shard/causes.h"
 #include "shard/record.h"
@@ -20,11 +21,13 @@ constexpr std::size_t kConcurrentShardCount = 8;
 struct Dependency {
   Lsn previous_lsn = 0;  // This is the last cut without the dependent entry.
   shard::Cause cause;
+  UnixMilliseconds latest_time = 0;  // The dependent record was written by this time.
 };
 
 struct EntryEnd {
   Lsn lsn = 0;
   UnixMilliseconds timestamp = 0;
+  bool follows_forced_recovery = false;
 };
 
 // Represents the part of one shard's log in which its cut can move.
@@ -132,15 +135,22 @@ class CutAdjuster {
         RebuiltShard::rebuild_to(archive_, plan, base.get_lsn(), {.slots = SlotSet()}));
     if (reach_injection_point("bug_restore_ignores_snapshot_causes")) return {};
     for (const auto& [id, lsn] : shard.read_highest_causes())
-      range.dependencies.push_back({0, {id, lsn}});
+      range.dependencies.push_back({0, {id, lsn}, base.snapshot->restorable_since});
     return {};
   }
 
   // Extends `range` to the entry that has `last_lsn`. `finder` may be null.
   Status read_entries(Lsn last_lsn, CutRange& range, CutFinder* finder) const {
     const auto read_entry = [&](const log::EntryView& entry, const LogObject& object) {
-      if (finder != nullptr) finder->add_entry(entry, object.get_window(catalog_));
-      range.entry_ends.push_back({entry.get_last_lsn(), log::get_entry_time(entry.header)});
+      const TimeRange window = object.get_window(catalog_);
+      if (finder != nullptr) finder->add_entry(entry, window);
+      const UnixMilliseconds timestamp = log::get_entry_time(entry.header);
+      const UnixMilliseconds latest_time =
+          log::is_time_disputed(entry) || timestamp < window.earliest - kClockToleranceMs
+              ? window.latest
+              : timestamp;
+      range.entry_ends.push_back(
+          {entry.get_last_lsn(), timestamp, log::get_recovery_count(entry.header.epoch) > 0});
       entry.for_each_record([&](Lsn /*lsn*/, std::string_view record) {
         // No record with a cause is part of a group.
         const shard::DecodedRecord decoded = shard::decode_record(record);
@@ -149,7 +159,7 @@ class CutAdjuster {
         store::EffectReader reader(body->effects);
         for (store::KeyedEffect change; reader.read_next(change);) {
           if (const std::optional<shard::Cause> cause = shard::find_cause(change))
-            range.dependencies.push_back({entry.header.first_lsn - 1, *cause});
+            range.dependencies.push_back({entry.header.first_lsn - 1, *cause, latest_time});
         }
       });
       return Status();
@@ -165,8 +175,7 @@ class CutAdjuster {
       for (auto& [id, range] : ranges_) {
         while (range.required_count < range.dependencies.size() &&
                range.dependencies[range.required_count].previous_lsn < range.min_cut_lsn) {
-          KEELKV_RETURN_IF_ERROR(
-              include_cause(id, range.dependencies[range.required_count++].cause));
+          KEELKV_RETURN_IF_ERROR(include_cause(id, range.dependencies[range.required_count++]));
           has_changed = true;
         }
       }
@@ -174,21 +183,41 @@ class CutAdjuster {
     return {};
   }
 
-  Status include_cause(ShardId dependent_shard, shard::Cause cause) {
+  // A snapshot has only the highest cause of each shard, which hides those that have survived. So
+  // the cut must keep every entry that can precede the dependent record.
+  void handle_lost_cause(ShardId dependent_shard, const Dependency& dependency, CutRange& range) {
+    if (lost_cause_shards_.insert(dependency.cause.shard).second) {
+      log_warning(
+          "shard {} depends on lsn {} of shard {}, which the archive lacks, as after a forced "
+          "recovery; a transaction across them may be incomplete",
+          dependent_shard, dependency.cause.lsn, dependency.cause.shard);
+    }
+    if (dependency.previous_lsn != 0) return;
+    const UnixMilliseconds end_time = std::min(dependency.latest_time, time_) + kClockToleranceMs;
+    for (const EntryEnd& end : std::span(range.entry_ends).subspan(1)) {
+      if (end.timestamp > end_time) break;
+      range.min_cut_lsn = std::max(range.min_cut_lsn, end.lsn);
+    }
+    range.cut_lsn = std::max(range.cut_lsn, range.min_cut_lsn);
+  }
+
+  Status include_cause(ShardId dependent_shard, Dependency dependency) {
+    const shard::Cause cause = dependency.cause;
     const auto found = ranges_.find(cause.shard);
     if (found == ranges_.end() || cause.lsn <= found->second.min_cut_lsn) return {};
     CutRange& range = found->second;
     if (cause.lsn > range.plan.base.last_lsn) {
-      if (!range.is_removed && lost_cause_shards_.insert(cause.shard).second) {
-        log_warning(
-            "shard {} depends on lsn {} of shard {}, which the archive lacks, as after a forced "
-            "recovery; a transaction across them may be incomplete",
-            dependent_shard, cause.lsn, cause.shard);
-      }
+      if (!range.is_removed) handle_lost_cause(dependent_shard, dependency, range);
       return {};
     }
     KEELKV_RETURN_IF_ERROR(read_entries(cause.lsn, range, nullptr));
     const EntryEnd end = *std::ranges::lower_bound(range.entry_ends, cause.lsn, {}, &EntryEnd::lsn);
+    // A cause precedes its dependent record, so a later entry has only reused the LSN.
+    if (end.follows_forced_recovery && end.timestamp > dependency.latest_time + kMaxSkewMs &&
+        !reach_injection_point("bug_restore_takes_reused_lsn")) {
+      handle_lost_cause(dependent_shard, dependency, range);
+      return {};
+    }
     if (end.lsn > range.cut_lsn && end.timestamp > time_ + kMaxSkewMs && !allows_later_writes_) {
       return make_error(ErrorCode::kInvalidArgument,
                         "at {}, shard {} has part of a transaction whose part on shard {} has the "
@@ -216,7 +245,7 @@ class CutAdjuster {
   void move_cuts_back() {
     for (bool has_changed = true; std::exchange(has_changed, false);) {
       for (auto& [id, range] : ranges_) {
-        for (const auto& [previous_lsn, cause] :
+        for (const auto& [previous_lsn, cause, latest_time] :
              std::span(range.dependencies).subspan(range.required_count)) {
           if (previous_lsn >= range.cut_lsn) break;
           if (is_included(cause) || reach_injection_point("bug_restore_ignores_causes")) continue;

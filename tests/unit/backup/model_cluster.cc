@@ -132,7 +132,8 @@ void ModelCluster::append_record(ShardId id, std::string_view record,
                                  UnixMilliseconds timestamp_error_ms) {
   Log& log = logs_.at(id);
   const Lsn lsn = log.entries.size() + 1;
-  log.entries.push_back(log::encode_entry(1, lsn, now_ + timestamp_error_ms, std::array{record}));
+  log.entries.push_back(
+      log::encode_entry(epoch_, lsn, now_ + timestamp_error_ms, std::array{record}));
   const std::size_t lagging_node =
       stopped_node_ < kNodeCount ? stopped_node_ : random_.draw_index(kNodeCount + 1);
   for (std::size_t index = 0; index < kNodeCount; ++index) {

@@ -50,6 +50,7 @@ class ModelCluster final : public LogNodes {
 
   UnixMilliseconds get_time() const { return now_; }
   static std::set<io::PeerAddress> list_addresses();
+  ShardId find_owner(Slot slot) const;
   const std::vector<UnixMilliseconds>& get_move_times() const { return move_times_; }
   // Every key's first version is its absence, before time 0.
   const std::map<std::string, std::vector<KeyVersion>>& get_history() const { return history_; }
@@ -64,6 +65,8 @@ class ModelCluster final : public LogNodes {
   void enable_transactions(UnixMilliseconds max_clock_error_ms) {
     max_clock_error_ms_ = max_clock_error_ms;
   }
+  // The later entries of all logs have this epoch.
+  void set_epoch(Epoch epoch) { epoch_ = epoch; }
   // These slots do not move.
   void set_locked_slots(const SlotSet& slots) { locked_slots_ = slots; }
   // `write` runs on the owner of `slot`, and gets the position of its record.
@@ -112,7 +115,6 @@ class ModelCluster final : public LogNodes {
   MonotonicTime get_elapsed_time() const { return MonotonicTime(1ms * now_); }
   UnixMilliseconds draw_timestamp_error();
   UnixMilliseconds get_clock_error(ShardId id);
-  ShardId find_owner(Slot slot) const;
   void create_log(ShardId id);
   control::ShardRecord create_shard(const std::vector<SlotRange>& slots);
   void append_record(ShardId id, std::string_view record, UnixMilliseconds timestamp_error_ms);
@@ -130,6 +132,7 @@ class ModelCluster final : public LogNodes {
   std::array<UnixMilliseconds, kNodeCount + 1> clock_offsets_{};
   UnixMilliseconds max_clock_error_ms_ = 0;
   std::map<ShardId, UnixMilliseconds> clock_errors_ms_;
+  Epoch epoch_ = 1;
   SlotSet locked_slots_;
   std::size_t stopped_node_ = kNodeCount;
   bool is_reachable_ = true;

@@ -11,6 +11,7 @@
 #include "backup/restore.h"
 #include "base/injection.h"
 #include "base/logging.h"
+#include "log/client/quorum_rules.h"
 #include "server/cross_shard/decision_table.h"
 #include "store/effects.h"
 #include "store/part_locks.h"
@@ -264,6 +265,61 @@ TEST_F(TransactionRestoreTest, ConservesTheTotal) {
     const Status status = TransferScenario(seed).run_scenario();
     EXPECT_TRUE(status) << "seed " << seed << ": " << status.error().message;
   }
+}
+
+// A record names an LSN that another shard has lost. The key "later" reuses it after `delay_ms`.
+// Returns whether a restore to a time between the two has that key.
+Result<bool> restore_before_reuse_of_lsn(UnixMilliseconds delay_ms) {
+  ModelRandom random(1);
+  ModelCluster cluster(random, /*has_wrong_timestamps=*/false);
+  cluster.enable_transactions(1);
+  cluster.add_shard();
+  cluster.move_slots();
+  const Slot slot = get_key_slot("later");
+  shard::Cause lost_cause;
+  cluster.write_record(slot, [&](store::Transaction& transaction, shard::Cause position) {
+    store::Key key = transaction.open("{later}old");
+    transaction.set_string(key, "1");
+    lost_cause = {position.shard, position.lsn + 1};
+  });
+  Slot other_slot = 0;
+  while (cluster.find_owner(other_slot) == lost_cause.shard) ++other_slot;
+  cluster.write_record(other_slot, [&](store::Transaction& transaction, shard::Cause) {
+    record_cause(transaction, lost_cause);
+  });
+  cluster.set_epoch(log::make_epoch_from_time(/*recovery_count=*/1, cluster.get_time()));
+  cluster.advance_time(5000);
+  const UnixMilliseconds time = cluster.get_time();
+  cluster.advance_time(delay_ms);
+  cluster.write_record(slot, [](store::Transaction& transaction, shard::Cause) {
+    store::Key key = transaction.open("later");
+    transaction.set_string(key, "1");
+  });
+  cluster.replicate_logs();
+  MemoryBucket bucket;
+  Archive archive(std::make_unique<MemoryStore>(bucket));
+  Archiver archiver(archive, cluster, {ModelCluster::list_addresses(), 0s, 0s});
+  for (int round = 0; round < 3; ++round) {
+    KEELKV_RETURN_IF_ERROR(archiver.run_round());
+    archiver.wait_for_background_work();
+  }
+  bool has_key = false;
+  const auto find_key = [&](store::Transaction& transaction) {
+    has_key |= transaction.open("later").exists();
+  };
+  KEELKV_RETURN_IF_ERROR(restore_cluster(
+      archive, {.time = time, .open_target = [&] { return make_dry_run_target(find_key); }}));
+  return has_key;
+}
+
+TEST_F(TransactionRestoreTest, RecordThatReusesTheLsnOfALostCauseIsNoCause) {
+  for (const UnixMilliseconds delay_ms : {500, 5000}) {
+    const Result<bool> has_later_key = restore_before_reuse_of_lsn(delay_ms);
+    ASSERT_TRUE(has_later_key) << has_later_key.error().message;
+    EXPECT_FALSE(*has_later_key);
+  }
+  injection_handler = [](std::string_view name) { return name == "bug_restore_takes_reused_lsn"; };
+  EXPECT_TRUE(restore_before_reuse_of_lsn(500).value_or(false));
 }
 
 TEST_P(TransactionRestoreTest, CatchesBug) {
