@@ -32,8 +32,10 @@ constexpr Duration kProgressTimeoutPerByte = 250ns;
 constexpr Duration kMinCodeInterval = 10ms;
 constexpr Duration kCodeIntervalPerByte = 250ns;
 // A lock whose home is unavailable must not stop the other transactions of the slots for long.
-constexpr Duration kMaxDrainDuration = 250ms;
-constexpr Duration kDrainInterval = 1s;
+constexpr Duration kMinDrainDuration = 250ms;
+constexpr Duration kMaxDrainDuration = 8s;
+// Drains take at most this fraction of the time.
+constexpr int kDrainIntervalFactor = 4;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kProblemTimeout = 10s;
 constexpr Duration kAttemptRetryDelay = 100ms;
@@ -41,6 +43,8 @@ constexpr Duration kOutcomeRequestInterval = 100ms;
 // One message carries all scripts and functions.
 constexpr std::size_t kMaxCodeBytes = 1 * kGiB;
 constexpr std::string_view kInterruptedReason = "the target was interrupted";
+constexpr std::string_view kLockedKeysReason =
+    "a transaction across shards has locked keys of its slots";
 constexpr std::string_view kOversizedCodeReason =
     "the scripts and functions exceed 1 GiB; run SCRIPT FLUSH";
 
@@ -167,6 +171,7 @@ void MoveSource::abandon_attempt(MonotonicTime now, std::string_view reason) {
   }
   reach_injection_point("move_source_abandoned");
   set_writes_paused(false);
+  admission_.get_lock_queue().claim_slots({}, now);
   next_attempt_time_ = std::max(now + kAttemptRetryDelay, attempt_->next_code_time);
   attempt_.reset();
   progress_->stall_reason = reason;
@@ -308,7 +313,11 @@ void MoveSource::handle_chunks_received(const ImportReply& reply, MonotonicTime 
   const std::size_t remaining_bytes = attempt.in_flight_bytes + exporter.get_pending_bytes();
   if (remaining_bytes > kMaxBytesAtFreeze || !make_freeze_request(now)) return;
   if (!reply.may_freeze) {
-    progress_->stall_reason = "the target waits for FLUSHALL or SCRIPT FLUSH to reach this shard";
+    // Each lock causes a chunk with the code, which has no freeze request.
+    progress_->stall_reason =
+        context_.database->get_key_locks().has_part_in(make_slot_set(move_->slots))
+            ? kLockedKeysReason
+            : "the target waits for FLUSHALL or SCRIPT FLUSH to reach this shard";
     return;
   }
   attempt.freeze_deadline = std::min(attempt.freeze_deadline, now + kMaxFreezeDelay);
@@ -327,12 +336,30 @@ bool MoveSource::drain_locks(MonotonicTime now) {
     next_drain_time_ = now;
     return true;
   }
-  progress_->stall_reason = "a transaction across shards has locked keys of its slots";
+  progress_->stall_reason = kLockedKeysReason;
   if (now >= next_drain_time_) {
-    queue.claim_slots(slots, now + kMaxDrainDuration);
-    next_drain_time_ = now + kDrainInterval;
+    const Duration duration = select_drain_duration(slots);
+    queue.claim_slots(slots, now + duration);
+    next_drain_time_ = now + kDrainIntervalFactor * duration;
   }
   return false;
+}
+
+// If the locks that outlasted a drain have ended since, their homes are only slow, and the next
+// drain is twice as long. Otherwise it is short, because a home may be unavailable.
+Duration MoveSource::select_drain_duration(const SlotSet& slots) {
+  const auto has_outlasted_drain = [&](const auto& entry) {
+    return entry.second.lsn <= progress_->drain_lsn &&
+           store::KeyLocks::is_part_in(entry.second, slots);
+  };
+  if (std::ranges::any_of(context_.database->get_key_locks().get_parts(), has_outlasted_drain) ||
+      reach_injection_point("bug_keep_drain_duration")) {
+    return kMinDrainDuration;
+  }
+  progress_->drain_lsn = context_.session->get_last_lsn();
+  progress_->drain_duration =
+      std::clamp(2 * progress_->drain_duration, kMinDrainDuration, kMaxDrainDuration);
+  return progress_->drain_duration;
 }
 
 void MoveSource::freeze_slots(MonotonicTime now) {

@@ -80,6 +80,9 @@ class MoveSource {
     std::string_view stall_reason;
     // At this time, the move was first ready to freeze its slots.
     MonotonicTime ready_time = MonotonicTime::max();
+    // The last drain of full length has had this duration, and has begun at this LSN.
+    Duration drain_duration{};
+    Lsn drain_lsn = 0;
     FlushCounts target_flushes;
     FlushCounts own_flushes;
     FlushCounts repeated_flushes;
@@ -96,6 +99,7 @@ class MoveSource {
   void update_flush_counts(const FlushCounts& target_flushes);
   void handle_chunks_received(const ImportReply& reply, MonotonicTime now);
   bool drain_locks(MonotonicTime now);
+  Duration select_drain_duration(const SlotSet& slots);
   void freeze_slots(MonotonicTime now);
   void request_outcome(const SlotTransfer& frozen, MonotonicTime now);
   void record_outcome(ImportOutcome outcome, MonotonicTime now);
