@@ -6,9 +6,9 @@
 
 namespace keelkv::store {
 
-DryRun::DryRun(Transaction& transaction)
+DryRun::DryRun(Transaction& transaction, KeyObserver* observer)
     : transaction_(transaction),
-      observer_(std::exchange(transaction.state_.observer, nullptr)),
+      observer_(std::exchange(transaction.state_.observer, observer)),
       was_measuring_size_(std::exchange(transaction.is_measuring_size_, true)),
       start_(begin_section()) {}
 

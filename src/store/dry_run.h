@@ -10,7 +10,7 @@ namespace keelkv::store {
 
 class KeyObserver;
 
-// Undoes the writes that a transaction makes while this exists, and hides them from the
+// Undoes the writes that a transaction makes while this exists, and hides them from the database's
 // KeyObserver. What they have read still counts for the dependencies and waits of the transaction.
 //
 // Open the keys first, so that the deletion of expired ones is no part of the dry run.
@@ -22,7 +22,8 @@ class DryRun {
     SizeChange size_change;
   };
 
-  explicit DryRun(Transaction& transaction);
+  // `observer` learns of the writes instead, unless it is null.
+  explicit DryRun(Transaction& transaction, KeyObserver* observer = nullptr);
   DryRun(const DryRun&) = delete;
   DryRun& operator=(const DryRun&) = delete;
   // Invalidates every Key.

@@ -74,6 +74,11 @@ std::int64_t ImportedKeys::get_max_time_error_ms() const {
              : 0;
 }
 
+void ImportedKeys::set_creation_handler(std::function<void(std::string_view)> handler) {
+  handle_creation_ = std::move(handler);
+  if (handle_creation_) state_.observer = this;
+}
+
 std::string_view ImportedKeys::get_effects() const {
   return transaction_.get_effects().substr(start_.effects_bytes);
 }
@@ -110,6 +115,19 @@ void ImportedKeys::on_key_changed(std::string_view name) {
 
 void ImportedKeys::on_key_created(std::string_view name) {
   if (!is_hidden(name)) observer_->on_key_created(name);
+  if (handle_creation_ && !hides_changes_ && is_foreign(get_key_slot(name))) handle_creation_(name);
+}
+
+void ImportedKeys::on_all_keys_changed() {
+  if (observer_ != nullptr) observer_->on_all_keys_changed();
+}
+
+void ImportedKeys::on_key_expired(std::string_view name) {
+  if (observer_ != nullptr) observer_->on_key_expired(name);
+}
+
+void ImportedKeys::on_hash_fields_expired(std::string_view name, bool is_key_deleted) {
+  if (observer_ != nullptr) observer_->on_hash_fields_expired(name, is_key_deleted);
 }
 
 }  // namespace keelkv::store

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -38,6 +39,9 @@ class ImportedKeys : private KeyObserver {
   // The KeyObserver then learns of no changed or created key. The transaction must be rolled back.
   void hide_further_changes() { hides_changes_ = true; }
 
+  // While `handler` is not empty, it gets the name of each foreign key that is created.
+  void set_creation_handler(std::function<void(std::string_view)> handler);
+
   // Returns the effects since the constructor.
   std::string_view get_effects() const;
   // Returns whether the key existed at the constructor. Precondition: it has been written since.
@@ -49,22 +53,21 @@ class ImportedKeys : private KeyObserver {
 
  private:
   bool is_hidden(std::string_view name) const {
-    return hides_changes_ || is_foreign(get_key_slot(name));
+    return observer_ == nullptr || hides_changes_ || is_foreign(get_key_slot(name));
   }
 
   // KeyObserver
   void on_key_changed(std::string_view name) override;
-  void on_all_keys_changed() override { observer_->on_all_keys_changed(); }
+  void on_all_keys_changed() override;
   void on_key_created(std::string_view name) override;
-  void on_key_expired(std::string_view name) override { observer_->on_key_expired(name); }
-  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override {
-    observer_->on_hash_fields_expired(name, is_key_deleted);
-  }
+  void on_key_expired(std::string_view name) override;
+  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override;
 
   Transaction& transaction_;
   DatabaseState& state_;
   KeyObserver* const observer_;
   const Transaction::Savepoint start_;
+  std::function<void(std::string_view)> handle_creation_;
   bool hides_changes_ = false;
 };
 

@@ -6,6 +6,32 @@
 #include "store/effect_applier.h"
 
 namespace keelkv::store {
+namespace {
+
+// Passes on everything but creations while it exists. The events of a part have those already, in
+// the order of its commands.
+class CreationFilter final : public KeyObserver {
+ public:
+  explicit CreationFilter(DatabaseState& state) : state_(state), observer_(state.observer) {
+    if (observer_ != nullptr) state_.observer = this;
+  }
+  CreationFilter(const CreationFilter&) = delete;
+  CreationFilter& operator=(const CreationFilter&) = delete;
+  ~CreationFilter() override { state_.observer = observer_; }
+
+  void on_key_changed(std::string_view name) override { observer_->on_key_changed(name); }
+  void on_all_keys_changed() override { observer_->on_all_keys_changed(); }
+  void on_key_expired(std::string_view name) override { observer_->on_key_expired(name); }
+  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override {
+    observer_->on_hash_fields_expired(name, is_key_deleted);
+  }
+
+ private:
+  DatabaseState& state_;
+  KeyObserver* const observer_;
+};
+
+}  // namespace
 
 std::vector<LockRecord> PartLocks::list_locks() {
   transaction_.depend_on_all_writes();
@@ -64,6 +90,7 @@ Result<std::vector<KeyspaceEvent>> PartLocks::commit_lock(const AttemptId& attem
   Result<LockRecord> record = ProtobufCodec<LockRecord>::decode(key.get_string());
   if (!record) return std::unexpected(record.error());
   transaction_.delete_key(key);
+  const CreationFilter filter(state_);
   UndoLog& undo_log = state_.undo_log;
   const std::uint64_t first_sequence = undo_log.get_end_sequence();
   KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).apply_prepared_effects(record->effects));

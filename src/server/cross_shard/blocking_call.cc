@@ -25,6 +25,8 @@ constexpr Duration kMaxUnattendedDuration = kMaxRedirectedPopDelay;
 constexpr Duration kOriginRefreshInterval = 1min;
 // A longer timeout would overflow the clock, and counts as none.
 constexpr Duration kMaxTimeout = std::chrono::years(100);
+// A large value of another type is never ready, so it would be exported after every probe.
+constexpr int kMaxRepeatedProbeCount = 64;
 
 bool is_list_move(const CommandSpec& spec) { return spec.keys.last == 2; }
 
@@ -97,7 +99,8 @@ void BlockingCall::start() {
   slots.erase(std::ranges::unique(slots).begin(), slots.end());
   may_skip_entries_ = context_.is_router_resend;
   search_receipt(slots, spec_.may_write(), [this] {
-    if (!parse_arguments()) return start_transaction(std::nullopt, /*is_final=*/true);
+    has_valid_arguments_ = parse_arguments();
+    if (!has_valid_arguments_) return start_transaction(std::nullopt, /*is_final=*/true);
     if (is_stream_read() && unresolved_request_.empty())
       return start_transaction(std::nullopt, /*is_final=*/false);
     ask_shards(Phase::kProbing);
@@ -116,6 +119,12 @@ bool BlockingCall::must_abandon() const {
 bool BlockingCall::is_overdue() const {
   return client_.refuses_late_pops && read_clock() - kMaxRedirectedPopDelay > deadline_ &&
          is_timed_pop(spec_, make_views(arguments_));
+}
+
+// A pop exports only keys that were empty. If one has been filled since, it can become the home.
+bool BlockingCall::may_probe_again() const {
+  return !is_stream_read() && has_valid_arguments_ &&
+         repeated_probe_count_ < kMaxRepeatedProbeCount;
 }
 
 void BlockingCall::handle_tick() {
@@ -275,6 +284,7 @@ void BlockingCall::start_transaction(std::optional<std::uint32_t> ready_position
   request.blocking = {.may_block = true,
                       .has_blocked = has_blocked_,
                       .is_probably_empty = !ready_position && !is_stream_read(),
+                      .may_probe_again = may_probe_again(),
                       .refuses_pop = is_late_,
                       .must_withdraw = [this] { return must_abandon(); }};
   if (ready_position) request.blocking.ready_key = arguments_[key_indexes_[*ready_position]];
@@ -291,6 +301,10 @@ void BlockingCall::start_transaction(std::optional<std::uint32_t> ready_position
 void BlockingCall::handle_transaction_reply(InternalReply& reply, bool is_final) {
   if (transaction_->is_withdrawn())
     return must_abandon() ? abandon() : start_transaction(std::nullopt, /*is_final=*/true);
+  if (transaction_->has_exceeded_export_limit() && may_probe_again()) {
+    ++repeated_probe_count_;
+    return ask_shards(Phase::kProbing);
+  }
   // A key that was given another type does not end the wait, so the timeout has its usual reply.
   const bool has_met_other_type =
       is_final && has_blocked_ && spec_.name == "xread" && reply.bytes.starts_with("-WRONGTYPE ");

@@ -47,6 +47,7 @@ class BlockingCall final : public ChannelCall {
   bool parse_arguments();
   bool must_abandon() const;
   bool is_overdue() const;
+  bool may_probe_again() const;
 
   // Starts a round of AWAIT requests, of which only the first to be ready counts if they block.
   void ask_shards(Phase phase);
@@ -72,6 +73,8 @@ class BlockingCall final : public ChannelCall {
   const MonotonicTime start_time_ = read_clock();
   MonotonicTime deadline_ = start_time_;
   Phase phase_ = Phase::kStarting;
+  int repeated_probe_count_ = 0;  // This many transactions have exceeded the limit of exports.
+  bool has_valid_arguments_ = false;
   bool has_blocked_ = false;
   bool is_late_ = false;  // The transaction may only find the keys empty.
 

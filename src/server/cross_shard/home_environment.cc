@@ -34,7 +34,8 @@ HomeEnvironment::HomeEnvironment(RequestEnvironment& outer, resp::ReplyWriter& r
       owners_(owners),
       owned_slots_(owned_slots),
       imported_(imported),
-      replies_(1) {
+      replies_(1),
+      unused_keys_(request.undeclared_keys.begin(), request.undeclared_keys.end()) {
   if (outer.is_inline()) set_inline();
   set_remaining_work(0);
   outer.set_admits_foreign_keys(true);
@@ -48,6 +49,10 @@ void HomeEnvironment::execute_nested_command(const CommandSpec& spec, Arguments 
   if (is_replaying_) return outer_.execute_nested_command(spec, arguments, transaction);
   if (command_index_ == 0) check_part_errors();
   const std::span<const ExecutorIndex> executors = commands_[command_index_++].key_executors;
+  if (!unused_keys_.empty() && !executors.empty()) {
+    for (const std::uint32_t index : commands::get_key_indexes(spec, arguments))
+      unused_keys_.erase(arguments[index]);
+  }
   const std::size_t reply_begin = reply_.get_position();
   if (spec.handler == nullptr) {
     outer_.execute_nested_command(spec, arguments, transaction);
@@ -119,6 +124,7 @@ void HomeEnvironment::run_split_command(const CommandSpec& spec, Arguments argum
 }
 
 void HomeEnvironment::require_whole_key(std::string_view name) {
+  unused_keys_.erase(name);
   if (owned_slots_[get_key_slot(name)] || owners_.has_whole_export(name)) return;
   undeclared_keys_.emplace(name);
   // The further writes rest on a guess, and must not break the watches of other clients.

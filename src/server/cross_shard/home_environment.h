@@ -33,6 +33,8 @@ class HomeEnvironment final : public RequestEnvironment {
   bool has_executed() const { return command_index_ > 0; }
   // The results of the commands are void unless this is empty.
   const std::set<std::string>& get_undeclared_keys() const { return undeclared_keys_; }
+  // Returns the request's `undeclared_keys` that no command has named.
+  const std::set<std::string_view>& get_unused_keys() const { return unused_keys_; }
   std::vector<KeyspaceEvent> take_foreign_events() { return std::move(foreign_events_); }
 
   // RequestEnvironment. execute_nested_command() may throw RequestAborted.
@@ -98,6 +100,7 @@ class HomeEnvironment final : public RequestEnvironment {
   bool is_replaying_ = false;
   bool is_in_script_ = false;
   std::set<std::string> undeclared_keys_;
+  std::set<std::string_view> unused_keys_;
   std::size_t speculative_call_count_ = 0;
   std::vector<KeyspaceEvent> foreign_events_;
   std::size_t first_command_event_index_ = 0;

@@ -67,6 +67,8 @@ class HomeExecution {
       use_session([](Session& session) {
         if (AuditRecord* record = session.find_audit_record()) record->discard_commands();
       });
+      // The limit is that of a client's reply, and the result may name many keys.
+      context_.reply.set_position_limit(SIZE_MAX);
       context_.reply.write_raw(encode_execute_result(refusal.result));
     } catch (RequestAborted& abort) {
       undo_request();
@@ -210,8 +212,24 @@ class HomeExecution {
       abort_request(Outcome::kMigrating, commands::kMigratingError);
   }
 
+  // Exports without locks are validated only after the run, so they may form a state that never
+  // existed. A script that loops on that must not keep the shard until its time limit.
+  void check_unvalidated_script(const AtomicRequest& request) const {
+    if (!header_.is_read_only || outer_.is_inline() ||
+        request_.get_owners().exports_by_name.empty())
+      return;
+    const auto is_script = [](const commands::CommandSpec* spec) {
+      return (spec->categories & commands::kScriptingCategory) != 0;
+    };
+    if (request.is_block() ? std::ranges::any_of(request.block, is_script, &QueuedCommand::spec)
+                           : is_script(request.spec)) {
+      refuse_attempt(HomeRefusal::kMustWrite);
+    }
+  }
+
   ExecuteResult execute_request() {
     const AtomicRequest& request = request_.get_atomic_request();
+    check_unvalidated_script(request);
     if (request.is_single_command()) check_single_command(*request.spec);
     outer_.begin_inner_request(request);
     store::ImportedKeys imported(transaction_);
@@ -220,7 +238,13 @@ class HomeExecution {
     const store::Transaction::Savepoint run_start = transaction_.get_savepoint();
     HomeEnvironment environment(outer_, context_.reply, header_, request_.get_planned_commands(),
                                 request_.get_owners(), owned_slots_, imported);
+    if ((outer_.get_settings().enabled_event_classes & commands::kNewKeyEvent) != 0) {
+      imported.set_creation_handler([&environment](std::string_view name) {
+        environment.publish_keyspace_event(commands::kNewKeyEvent, "new", name);
+      });
+    }
     run_atomic_request(request, transaction_, context_.reply, environment);
+    imported.set_creation_handler(nullptr);
     check_run(environment);
     const bool has_written = transaction_.has_requested_write(run_start);
     if (header_.is_read_only && has_written) refuse_attempt(HomeRefusal::kMustWrite);
@@ -252,8 +276,12 @@ class HomeExecution {
 
   void check_run(HomeEnvironment& environment) {
     check_wait();
-    if (const auto& keys = environment.get_undeclared_keys(); !keys.empty())
-      refuse_attempt(HomeRefusal::kUndeclaredKeys, {keys.begin(), keys.end()});
+    if (const auto& keys = environment.get_undeclared_keys(); !keys.empty()) {
+      const auto& unused_keys = environment.get_unused_keys();
+      throw AttemptRefused{{.refusal = HomeRefusal::kUndeclaredKeys,
+                            .keys = {keys.begin(), keys.end()},
+                            .unused_keys = {unused_keys.begin(), unused_keys.end()}}};
+    }
     const std::string_view reply = context_.reply.get_bytes_since(reply_begin_);
     if (std::optional<Failure> failure = find_script_refusal(
             outer_.get_log_space_level(), request_.get_atomic_request(), transaction_, reply)) {

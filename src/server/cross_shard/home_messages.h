@@ -60,6 +60,8 @@ struct ExecuteRequest {
   bool omits_null_reply = false;
   // The command has been blocked, so it ignores keys of another type.
   bool is_blocking_retry = false;
+  // These are exported because earlier attempts were refused with kUndeclaredKeys.
+  std::vector<std::string> undeclared_keys;
 };
 
 // Represents what a part applies at its release, after the effects of its own commands.
@@ -86,7 +88,7 @@ enum class HomeRefusal : std::uint8_t {
   kUndeclaredKeys,  // A script or a pattern has named `keys`, which must be exported too.
   kStaleSlots,      // The slot of `keys[0]` is not where the plan has it, or is frozen for a move.
   kNeedsMemory,     // The part with the slot of `keys[0]` must reserve `needed_bytes`.
-  kMustWrite,       // The request has `is_read_only`, and needs locks.
+  kMustWrite,       // The request has `is_read_only`, and writes or has a slow script.
 };
 
 struct ExecuteResult {
@@ -98,6 +100,8 @@ struct ExecuteResult {
   std::uint64_t floor = 0;
   std::vector<std::string> keys;
   std::uint64_t needed_bytes = 0;
+  // With kUndeclaredKeys, these are the request's `undeclared_keys` that the run has not named.
+  std::vector<std::string> unused_keys;
 };
 
 struct ExecuteReply {

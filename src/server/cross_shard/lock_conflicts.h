@@ -9,6 +9,12 @@
 
 namespace keelkv::server::cross_shard {
 
+// A front corrects its wall clock if that differs by more from the time of a shard.
+inline constexpr UnixMilliseconds kMaxFrontClockErrorMs = 1000;
+
+// This does not count as a use of the transaction's time.
+UnixMilliseconds get_shard_time(const commands::CommandContext& context);
+
 // Call this last in the handler of a request of the transaction with `age`, outside any dry run. If
 // the request would wait for a lock although it must not, this undoes it, ends the wait and returns
 // the locked key; the handler then replies with a refusal. A token's key is its hashed name.

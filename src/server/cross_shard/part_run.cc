@@ -26,6 +26,23 @@ store::KeyName make_exported_key(const ExportRequest& request) {
   return request.is_token ? make_token_key(request.name) : make_client_key(request.name);
 }
 
+// Adds the event `new` to those of the commands of a dry run.
+class CreationRecorder final : public store::KeyObserver {
+ public:
+  explicit CreationRecorder(const commands::CommandContext& context) : context_(context) {}
+
+  void on_key_created(std::string_view name) override {
+    context_.notify_event(commands::kNewKeyEvent, "new", name);
+  }
+  void on_key_changed(std::string_view /*name*/) override {}
+  void on_all_keys_changed() override {}
+  void on_key_expired(std::string_view /*name*/) override {}
+  void on_hash_fields_expired(std::string_view /*name*/, bool /*is_key_deleted*/) override {}
+
+ private:
+  const commands::CommandContext& context_;
+};
+
 }  // namespace
 
 void use_session(const commands::CommandContext& context,
@@ -173,12 +190,18 @@ void PartRun::check_write_limits() {
 }
 
 bool PartRun::run_commands() {
-  if (commands_.empty() || result_.has_broken_watch || !result_.error.empty()) return true;
+  if (commands_.empty() || !result_.error.empty() ||
+      (result_.has_broken_watch && !reach_injection_point("bug_ignore_watch_of_part"))) {
+    return true;
+  }
   commands::Environment& environment = context_.environment;
   auto* const outer_events = environment.exchange_event_buffer(&events_);
   const absl::Cleanup restore_events = [&] { environment.exchange_event_buffer(outer_events); };
   store::Transaction& transaction = context_.transaction;
-  const store::DryRun dry_run(transaction);
+  // Several commands are those of a block, and have its time limit.
+  if (commands_.size() > 1) static_cast<RequestEnvironment&>(environment).begin_inner_request({});
+  CreationRecorder recorder(context_);
+  const store::DryRun dry_run(transaction, &recorder);
   std::uint64_t read_key_count = 0;
   std::uint64_t missing_key_count = 0;
   resp::ReplyWriter replies(result_.replies, context_.reply.get_protocol());

@@ -39,6 +39,7 @@ class Preparation {
     request_.awaited_keys.empty() ? prepare_part() : await_keys();
     if (const auto key = refuse_if_deadlock_prone(context_, request_.age, request_.holds_no_locks))
       run_.refuse(PartRefusal::kConflict, find_client_name(*key));
+    result_.shard_time = get_shard_time(context_);
     write_part_reply(context_.reply, result_);
   }
 
@@ -50,8 +51,8 @@ class Preparation {
 
   void prepare_part() {
     check_address();
-    if (!run_.check_slots() || !check_duplicate() || !check_hot_keys() || !run_.open_keys() ||
-        !run_.export_keys()) {
+    if (!run_.check_slots() || !check_duplicate() || !check_hot_keys() || !admit_writes() ||
+        !run_.open_keys() || !run_.export_keys()) {
       return;
     }
     run_.check_write_limits();
@@ -94,6 +95,24 @@ class Preparation {
       }
     });
     return result_.refusal == PartRefusal::kNone;
+  }
+
+  // A move pauses the writes of its slots, and the shard has only admitted the part's address.
+  // After false, the shard executes the request again later.
+  bool admit_writes() const {
+    if (reach_injection_point("bug_part_ignores_move_throttle")) return true;
+    bool is_admitted = true;
+    use_session(context_, [&](Session& session) {
+      shard::CommandRunner& runner = get_shard(session).get_command_runner();
+      is_admitted = std::ranges::none_of(run_.get_keys(), [&](const auto& entry) {
+        const auto& [key, use] = entry;
+        const auto slot = static_cast<Slot>(key.table % kSlotCount);
+        return (use.may_write || key.table >= kSlotCount) &&
+               runner.admit_script_command({shard::Access::kWrite, slot}) ==
+                   shard::Admission::kWait;
+      });
+    });
+    return is_admitted;
   }
 
   // A part that fails needs only its token, whose stored reply would override the failure.

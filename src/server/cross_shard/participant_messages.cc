@@ -29,6 +29,13 @@ std::string encode_validate_request(const ValidateRequest& request) {
 
 void write_part_reply(resp::ReplyWriter& reply, PartResult& result) {
   constexpr std::size_t kMaxEmbeddedReplyBytes = 256 * kKiB;
+  // The limit is that of a client's reply, and the exports have their own.
+  constexpr std::size_t kOverheadBytesPerExport = 64;
+  std::size_t limit = reply.set_position_limit(SIZE_MAX);
+  for (const ExportedKey& key : result.exported_keys)
+    limit += std::min(SIZE_MAX - limit,
+                      key.name.size() + key.get_value_bytes() + kOverheadBytesPerExport);
+  reply.set_position_limit(limit);
   if (result.replies.size() <= kMaxEmbeddedReplyBytes) return write_internal_reply(reply, result);
   announce_allocation(result.replies.size());
   const std::string replies = std::move(result.replies);

@@ -88,6 +88,8 @@ struct PartResult {
   std::uint8_t outcome = 0;
   // It is below `export_growth_bytes` if the part is out of space.
   std::uint64_t reserved_bytes = 0;
+  // PREPARE sets this, so that the front's ages do not depend on its own wall clock.
+  UnixMilliseconds shard_time = 0;
 };
 
 // Removes the lock of `attempt` and `slot`, if it exists. It may be sent any number of times.

@@ -24,7 +24,7 @@ KEELKV_MAP_STRUCT(cross_shard::PrepareRequest, PartPrepareRequest, attempt, age,
 KEELKV_MAP_STRUCT(cross_shard::ReadPosition, PartReadPosition, shard, epoch, lsn);
 KEELKV_MAP_STRUCT(cross_shard::PartResult, PartResult, refusal, key, key_weight, lock_position,
                   read_position, replies, exported_keys, has_writes, has_broken_watch, error,
-                  outcome, reserved_bytes);
+                  outcome, reserved_bytes, shard_time);
 KEELKV_MAP_STRUCT(cross_shard::ReleaseRequest, PartReleaseRequest, attempt, slot, lock_position,
                   commit_position, effects, events);
 KEELKV_MAP_STRUCT(cross_shard::ReleaseResult, PartReleaseResult, position);
@@ -43,11 +43,11 @@ KEELKV_MAP_STRUCT(cross_shard::PreparedPart, PreparedPart, slot, lock_position, 
 KEELKV_MAP_STRUCT(cross_shard::PlannedCommand, PlannedCommand, argument_count, key_executors);
 KEELKV_MAP_STRUCT(cross_shard::ExecuteRequest, ExecuteRequest, attempt, age, home_slot, is_block,
                   commands, parts, checks_watches, is_read_only, omits_null_reply,
-                  is_blocking_retry);
+                  is_blocking_retry, undeclared_keys);
 KEELKV_MAP_STRUCT(cross_shard::DecidedPart, DecidedPart, slot, lock_position, effects, events);
 KEELKV_MAP_STRUCT(cross_shard::Decision, TransactionDecision, commit_position, parts);
 KEELKV_MAP_STRUCT(cross_shard::ExecuteResult, ExecuteResult, refusal, decision, floor, keys,
-                  needed_bytes);
+                  needed_bytes, unused_keys);
 KEELKV_MAP_STRUCT(cross_shard::ResolveRequest, ResolveRequest, home_slot, attempt);
 KEELKV_MAP_STRUCT(cross_shard::ForgetRequest, ForgetRequest, home_slot, attempts,
                   release_positions);

@@ -1,7 +1,10 @@
 #include "server/cross_shard/transaction_call.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/injection.h"
 #include "server/cross_shard/front_state.h"
+#include "server/cross_shard/lock_conflicts.h"
 #include "server/cross_shard/script_preparation.h"
 #include "server/endpoint/endpoint_streams.h"
 #include "server/endpoint/known_scripts.h"
@@ -31,13 +34,6 @@ std::size_t count_exported_bytes(const PartResult& result) {
   std::size_t byte_count = 0;
   for (const ExportedKey& key : result.exported_keys) byte_count += key.get_value_bytes();
   return byte_count;
-}
-
-Failure make_size_rejection(std::string_view cause) {
-  return make_rejection(fmt::format(
-      "ERR a script or a command that combines keys may use at most {} bytes of values outside one "
-      "shard, and {}; nothing was executed",
-      kMaxExportedBytes, cause));
 }
 
 Result<PartResult> decode_result(InternalReply& reply) {
@@ -137,6 +133,25 @@ HomeRank TransactionCall::get_rank(std::string_view key, MonotonicTime now) cons
   return entry == ranks_.end() ? rank : entry->second;
 }
 
+// Unlike attempt numbers, ages follow the shards' time, even backwards. Otherwise a wrong clock
+// would lose or win every conflict. Two equal ages only cost a lock hold timeout.
+void TransactionCall::update_age() {
+  const std::uint64_t now_us =
+      1000 * (context_.streams.get_host().read_unix_time() + front_.clock_correction_ms);
+  const std::uint64_t max_number = now_us + (1000 * kMaxFrontClockErrorMs);
+  if (age_ && age_->number <= max_number) return;
+  std::uint64_t& number = front_.last_age_number;
+  number = number < now_us || number >= max_number ? now_us : number + 1;
+  age_ = {number, context_.streams.get_origin()->id};
+}
+
+void TransactionCall::record_shard_time(const PartResult& result) {
+  if (result.shard_time == 0) return;
+  const UnixMilliseconds error_ms =
+      result.shard_time - context_.streams.get_host().read_unix_time();
+  front_.clock_correction_ms = std::abs(error_ms) > kMaxFrontClockErrorMs ? error_ms : 0;
+}
+
 void TransactionCall::start_attempt() {
   const MonotonicTime now = read_clock();
   EndpointStreams& streams = context_.streams;
@@ -158,7 +173,7 @@ void TransactionCall::start_attempt() {
                      .has_home_at_token = verdict_.has_value()}),
       .takes_locks = !is_optimistic,
       .has_broken_watch = has_lost_watch_ && has_lost_watch_()};
-  if (!age_) age_ = attempt_.id;
+  update_age();
   attempt_.results.resize(attempt_.plan.parts.size());
   attempt_.may_have_lock.resize(attempt_.plan.parts.size());
   attempt_.is_pending.resize(attempt_.plan.parts.size());
@@ -240,6 +255,7 @@ void TransactionCall::handle_part_reply(std::size_t index, InternalReply& reply)
                         get_failure(reply, decoded.error(), attempt_.plan.parts[index].slot));
   } else {
     PartResult& result = attempt_.results[index] = *std::move(decoded);
+    record_shard_time(result);
     if (reply.memory) {
       reply.memory.reset();
       reply_memory_.resize(reply_memory_.get_size_bytes() + result.replies.size());
@@ -300,7 +316,7 @@ void TransactionCall::handle_part_refusal(std::size_t index) {
       // A token that has a size has a stored reply.
       if (request_.token && result.key == request_.token->name &&
           std::ranges::count(attempt_.plan.parts[index].keys, result.key) == 0) {
-        attempt_.failure = make_size_rejection("the reply of its token exceeds that");
+        refuse_exports("the reply of its token exceeds that");
         break;
       }
       handle_large_key(result.key, attempt_.plan.parts[index].work.is_forced ? HomeRank::kUnmovable
@@ -319,9 +335,16 @@ void TransactionCall::handle_large_key(const std::string& key, HomeRank rank) {
   front_.hints.add_hint(key, HomeRank::kWasLarge, read_clock());
   if (std::exchange(ranks_[key], rank) != HomeRank::kUnmovable) return;
   const bool is_declared = std::ranges::count(undeclared_keys_, key) == 0;
-  attempt_.failure =
-      make_size_rejection(fmt::format("its values exceed that at the key {:?}{}", key.substr(0, 64),
-                                      is_declared ? "" : ", which is not among KEYS"));
+  refuse_exports(fmt::format("its values exceed that at the key {:?}{}", key.substr(0, 64),
+                             is_declared ? "" : ", which is not among KEYS"));
+}
+
+void TransactionCall::refuse_exports(std::string_view cause) {
+  has_exceeded_export_limit_ = true;
+  attempt_.failure = make_rejection(fmt::format(
+      "ERR a script or a command that combines keys may use at most {} bytes of values outside one "
+      "shard, and {}; nothing was executed",
+      kMaxExportedBytes, cause));
 }
 
 // Each part has only checked its own.
@@ -332,7 +355,7 @@ void TransactionCall::check_exported_bytes() {
   if (byte_count <= kMaxExportedBytes) return;
   const PartResult& largest = *std::ranges::max_element(results, {}, count_exported_bytes);
   if (byte_count - count_exported_bytes(largest) > kMaxExportedBytes) {
-    attempt_.failure = make_size_rejection(fmt::format("its values have {} bytes", byte_count));
+    refuse_exports(fmt::format("its values have {} bytes", byte_count));
   } else {
     handle_large_key(
         std::ranges::max_element(largest.exported_keys, {}, &ExportedKey::get_value_bytes)->name,
@@ -376,6 +399,7 @@ void TransactionCall::retry_or_fail() {
   std::string().swap(reply_.bytes);
   reply_memory_.resize(0);
   if (is_withdrawing_) return finish_withdrawal();
+  if (has_exceeded_export_limit_ && request_.blocking.may_probe_again) return finish_with_reply({});
   if (attempt_.has_broken_watch && !request_.token) {
     InternalReply reply;
     resp::ReplyWriter(reply.bytes, context_.protocol).write_null_array();
@@ -407,7 +431,9 @@ void TransactionCall::retry_or_fail() {
                                                 .holds_no_locks = true,
                                                 .awaited_keys = {*key}},
                                                {}),
-                        [](InternalReply&) {});
+                        [this](InternalReply& reply) {
+                          if (const auto result = decode_result(reply)) record_shard_time(*result);
+                        });
   }
   continue_with([this] {
     awaits_tick_ = stale_count_ > kMaxImmediateStaleCount;
@@ -449,7 +475,8 @@ void TransactionCall::send_execute_request() {
                          .checks_watches = plan.has_watched_home_key,
                          .is_read_only = !attempt_.takes_locks,
                          .omits_null_reply = request_.blocking.may_block,
-                         .is_blocking_retry = request_.blocking.has_blocked};
+                         .is_blocking_retry = request_.blocking.has_blocked,
+                         .undeclared_keys = undeclared_keys_};
   for (std::size_t index = 0; index < plan.parts.size(); ++index) {
     PartResult& result = attempt_.results[index];
     request.parts.push_back({.slot = plan.parts[index].slot,
@@ -533,7 +560,7 @@ void TransactionCall::handle_home_refusal(const ExecuteResult& result) {
       awaited_key_ = key;
       break;
     case HomeRefusal::kUndeclaredKeys:
-      add_undeclared_keys(result.keys);
+      update_undeclared_keys(result);
       break;
     case HomeRefusal::kNeedsMemory:
       raise_reservation(get_key_slot(key), result.needed_bytes);
@@ -560,7 +587,18 @@ void TransactionCall::raise_reservation(Slot slot, std::uint64_t needed_bytes) {
   byte_count = needed_bytes + (needed_bytes / 4);
 }
 
-void TransactionCall::add_undeclared_keys(const std::vector<std::string>& keys) {
+// Nothing locks the home's keys between two runs, so another client can change which keys a script
+// names. That is contention, which only the deadline limits.
+void TransactionCall::update_undeclared_keys(const ExecuteResult& result) {
+  const absl::flat_hash_set<std::string_view> unused_keys(result.unused_keys.begin(),
+                                                          result.unused_keys.end());
+  std::erase_if(undeclared_keys_,
+                [&](const std::string& key) { return unused_keys.contains(key); });
+  if (!unused_keys.empty()) undeclared_round_count_ = 0;
+  const std::vector<std::string>& keys = result.keys;
+  if (request_.record_write) {
+    for (const std::string& key : keys) request_.record_write(get_key_slot(key));
+  }
   const EndpointStreams& streams = context_.streams;
   const ShardIndex home_index = streams.get_stream_index(*attempt_.plan.home_slot);
   undeclared_keys_.insert(undeclared_keys_.end(), keys.begin(), keys.end());
@@ -571,12 +609,13 @@ void TransactionCall::add_undeclared_keys(const std::vector<std::string>& keys) 
     awaited_key_ = key;
     return;
   }
-  if (++undeclared_round_count_ > kMaxUndeclaredRoundCount) {
-    attempt_.failure = make_rejection(fmt::format(
-        "ERR the script has named new keys of other shards in each of {} runs, so declare its keys "
-        "in KEYS; nothing was executed",
-        undeclared_round_count_));
-  }
+  const bool is_overdue = read_clock() >= deadline_;
+  if (++undeclared_round_count_ <= kMaxUndeclaredRoundCount && !is_overdue) return;
+  attempt_.failure = make_rejection(fmt::format(
+      "ERR the script has named new keys of other shards in {}, so declare its keys in KEYS; "
+      "nothing was executed",
+      is_overdue ? "each run until its timeout"
+                 : fmt::format("each of {} runs", undeclared_round_count_)));
 }
 
 // --- Reads without locks ---

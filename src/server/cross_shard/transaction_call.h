@@ -17,7 +17,7 @@ struct FrontState;
 // and executes on the home. It may abort an attempt only before that, or after a definite refusal.
 class TransactionCall final : public ChannelCall {
  public:
-  // A script may reveal further undeclared keys this often.
+  // A script may reveal further undeclared keys this often, while it keeps using the earlier ones.
   static constexpr int kMaxUndeclaredRoundCount = 8;
 
   // `has_lost_watch` returns whether a watch of the client may have missed a change.
@@ -32,6 +32,8 @@ class TransactionCall final : public ChannelCall {
   void withdraw();
   // Returns whether the call has ended that way. Its reply is then empty.
   bool is_withdrawn() const { return is_withdrawn_; }
+  // With `may_probe_again`, the call has then had no effect, and its reply is empty.
+  bool has_exceeded_export_limit() const { return has_exceeded_export_limit_; }
 
  private:
   enum class Phase : std::uint8_t {
@@ -62,6 +64,8 @@ class TransactionCall final : public ChannelCall {
   Duration& get_last_execute_duration() const;
   HomeRank get_rank(std::string_view key, MonotonicTime now) const;
 
+  void update_age();
+  void record_shard_time(const PartResult& result);
   void start_attempt();
   void look_up_token();
   void prepare_scripts();
@@ -74,6 +78,7 @@ class TransactionCall final : public ChannelCall {
   void handle_part_refusal(std::size_t index);
   void handle_large_key(const std::string& key, HomeRank rank);
   void check_exported_bytes();
+  void refuse_exports(std::string_view cause);
   void reserve_reply_copies();
   void give_up_attempt();
   void finish_parts();
@@ -88,7 +93,7 @@ class TransactionCall final : public ChannelCall {
   void handle_execute_reply();
   void handle_home_refusal(const ExecuteResult& result);
   void raise_reservation(Slot slot, std::uint64_t needed_bytes);
-  void add_undeclared_keys(const std::vector<std::string>& keys);
+  void update_undeclared_keys(const ExecuteResult& result);
   std::vector<Slot> list_locked_slots() const;
 
   void validate_reads();
@@ -114,13 +119,14 @@ class TransactionCall final : public ChannelCall {
   std::optional<Failure> verdict_;
   absl::flat_hash_map<ShardIndex, std::uint64_t> growth_bytes_;
   int optimistic_attempt_count_ = 0;  // This many may still follow.
-  int undeclared_round_count_ = 0;
+  int undeclared_round_count_ = 0;    // This restarts when a run no longer names an earlier key.
   int timeout_count_ = 0;
   int cancellation_count_ = 0;
   int stale_count_ = 0;
   bool awaits_tick_ = false;
   bool is_withdrawing_ = false;
   bool is_withdrawn_ = false;
+  bool has_exceeded_export_limit_ = false;
 };
 
 }  // namespace keelkv::server::cross_shard

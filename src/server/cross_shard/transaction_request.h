@@ -41,8 +41,9 @@ struct RequestCommand {
 struct BlockingTry {
   bool may_block = false;  // A null reply is not final, and may be returned as an empty one.
   bool has_blocked = false;
-  bool is_probably_empty = false;                 // The pop starts as a read without locks.
-  bool refuses_pop = false;                       // It fails instead of taking locks.
+  bool is_probably_empty = false;  // The pop starts as a read without locks.
+  bool may_probe_again = false;    // Exports beyond their limit end the call without an error.
+  bool refuses_pop = false;        // It fails instead of taking locks.
   std::function<bool()> must_withdraw = nullptr;  // This is called before EXECUTE.
   std::optional<std::string> ready_key = {};      // Its shard should be the home.
 };
@@ -72,6 +73,8 @@ struct TransactionRequest {
   Slot default_slot = 0;
   std::vector<std::string> watched_keys;
   BlockingTry blocking;
+  // Unless this is empty, it gets the slot of each undeclared key that the request may write.
+  std::function<void(Slot)> record_write;
 };
 
 // `bytes` has one valid command, or a block from MULTI to EXEC.

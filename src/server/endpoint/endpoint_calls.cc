@@ -167,6 +167,8 @@ void EndpointChannel::start_transaction(std::size_t index, TransactionRequest tr
   if (requests_[index].may_write) {
     for (const cross_shard::RequestKey& key : transaction.keys)
       replica_waiter_.record_write(key.slot);
+    if (transaction.token) replica_waiter_.record_write(transaction.token->slot);
+    transaction.record_write = [this](Slot slot) { replica_waiter_.record_write(slot); };
   }
   const std::size_t request_bytes = transaction.queue->memory_bytes;
   ChannelCall::Context context = make_call_context(index, !transaction.watched_keys.empty());

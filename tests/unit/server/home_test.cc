@@ -62,7 +62,9 @@ class HomeTest : public testing::Test {
                                  .parts = {{.slot = kRemoteSlot,
                                             .lock_position = kLockPosition,
                                             .exported_keys = {key},
-                                            .reserved_bytes = reserved_bytes}}};
+                                            .reserved_bytes = reserved_bytes}},
+                                 .is_read_only = is_read_only,
+                                 .undeclared_keys = undeclared_keys};
     Command words{"UNCHECKED", "EXECUTE", ProtobufCodec<ExecuteRequest>::encode(request)};
     words.insert(words.end(), command.begin(), command.end());
     const std::vector<resp::Reply> result = send(words);
@@ -84,6 +86,8 @@ class HomeTest : public testing::Test {
   TestConnection connection{node.port, 1,
                             [this](resp::Reply reply) { replies.push_back(std::move(reply)); }};
   std::uint64_t reserved_bytes = 64 * kKiB;
+  bool is_read_only = false;
+  std::vector<std::string> undeclared_keys;
   std::string client_reply;
 };
 
@@ -129,6 +133,26 @@ TEST_F(HomeTest, RefusedScriptNamesAllUndeclaredKeysAndChangesNothing) {
   EXPECT_EQ(result.refusal, HomeRefusal::kUndeclaredKeys);
   EXPECT_THAT(result.keys, ElementsAre("a", "b"));
   EXPECT_EQ(get_digest(), digest);
+}
+
+TEST_F(HomeTest, RefusedScriptNamesTheUndeclaredKeysThatItNoLongerUses) {
+  undeclared_keys = {"remote"};
+  const std::string script = "for _, key in ipairs(ARGV) do redis.call('GET', key) end";
+  EXPECT_THAT(execute(1, {"EVAL", script, "0", "a"}).unused_keys, ElementsAre("remote"));
+  const ExecuteResult result = execute(2, {"EVAL", script, "0", "remote", "a"});
+  EXPECT_THAT(result.keys, ElementsAre("a"));
+  EXPECT_THAT(result.unused_keys, ElementsAre());
+}
+
+TEST_F(HomeTest, SlowScriptNeedsLocksForItsExports) {
+  is_read_only = true;
+  EXPECT_EQ(execute(1, {"EVAL_RO", "return 1", "1", "remote"}).refusal, HomeRefusal::kNone);
+  const Command slow_script{"EVAL_RO", "for i = 1, 1e6 do end return 1", "1", "remote"};
+  EXPECT_EQ(execute(2, slow_script).refusal, HomeRefusal::kMustWrite);
+  is_read_only = false;
+  node.copy.advance_time(1s);
+  EXPECT_EQ(execute(3, slow_script).refusal, HomeRefusal::kNone);
+  EXPECT_EQ(client_reply, "1");
 }
 
 TEST_F(HomeTest, WriteBehindAnUndeclaredKeyBreaksNoWatch) {

@@ -374,6 +374,15 @@ void check_wait_die(Primary& primary) {
   EXPECT_EQ(primary.other.take_result().value_or(PartResult()).replies, ":2\r\n");
 }
 
+void check_future_age(Primary& primary) {
+  const UnixMilliseconds time = primary.prepare(1, {{"SET", "k", "1"}}).shard_time;
+  PrepareRequest request = make_request(1000 * (time + 60'000));
+  request.holds_no_locks = true;
+  const PartResult result = primary.prepare(request, {{"SET", "k", "2"}});
+  EXPECT_EQ(result.refusal, PartRefusal::kConflict);
+  EXPECT_EQ(result.shard_time, time);
+}
+
 void check_oldest_waiter_first(Primary& primary) {
   primary.prepare(1, {{"INCR", "k"}});
   PrepareRequest youngest = make_request(3);
@@ -619,21 +628,24 @@ void check_snapshot(Primary& primary) {
   EXPECT_FALSE(loaded.get_key_locks().is_locked(store::locate_key("{k}2")));
 }
 
+// Each round takes 10 ms.
+void run_move_rounds(shard::ScriptedCopy& source, shard::ScriptedCopy& target, int round_count) {
+  for (int round = 0; round < round_count; ++round) {
+    source.shard.start_slot_move({1, 1, {{kSlot, kSlot}}});
+    for (const auto& [copy, peer] : {std::pair(&source, &target), std::pair(&target, &source)}) {
+      copy->session->commit();
+      copy->advance_time(10ms);
+      for (const std::string& message : std::exchange(copy->sent_messages, {}))
+        peer->shard.handle_move_message(message);
+    }
+  }
+}
+
 void check_slot_move(Primary& primary) {
   shard::ScriptedCopy& source = primary.node.copy;
   shard::ScriptedCopy target{1, {}};
   target.session->become_leader();
-  const auto run_move = [&](int round_count) {
-    for (int round = 0; round < round_count; ++round) {
-      source.shard.start_slot_move({1, 1, {{kSlot, kSlot}}});
-      for (const auto& [copy, peer] : {std::pair(&source, &target), std::pair(&target, &source)}) {
-        copy->session->commit();
-        copy->advance_time(10ms);
-        for (const std::string& message : std::exchange(copy->sent_messages, {}))
-          peer->shard.handle_move_message(message);
-      }
-    }
-  };
+  const auto run_move = [&](int round_count) { run_move_rounds(source, target, round_count); };
   primary.prepare(5, {{"SET", "k", "1"}});
   // The move refuses new locks for a part of each second.
   std::multiset<PartRefusal> refusals;
@@ -653,6 +665,41 @@ void check_slot_move(Primary& primary) {
   request.slot = get_key_slot("other");
   EXPECT_EQ(primary.prepare(request, {{"GET", "other"}, {"GET", "k"}}).refusal,
             PartRefusal::kStaleSlots);
+}
+
+// A lock begins every 100 ms, and lasts 800 ms.
+void check_move_beside_long_locks(Primary& primary) {
+  shard::ScriptedCopy& source = primary.node.copy;
+  shard::ScriptedCopy target{1, {}};
+  target.session->become_leader();
+  const auto is_served = [&] { return source.shard.get_slot_ownership().is_served(kSlot); };
+  for (std::uint64_t number = 10; number < 110 && is_served(); ++number) {
+    primary.prepare(number, {{"SET", fmt::format("{{k}}{}", number), "1"}});
+    primary.abort(number - 8);
+    run_move_rounds(source, target, 10);
+  }
+  EXPECT_FALSE(is_served());
+}
+
+void check_throttled_slot(Primary& primary) {
+  shard::ScriptedCopy& source = primary.node.copy;
+  source.shard.start_slot_move({1, 1, {{kSlot, kSlot}}});
+  primary.advance_time(10ms);
+  // The target takes nothing, so these exceed the backlog that a move allows.
+  const std::string value(kMiB, 'x');
+  for (int count = 0; count < 20 && source.shard.get_slot_ownership().is_admitted(kSlot, true);
+       ++count) {
+    primary.client.execute({{"SET", "k", value}});
+    primary.advance_time(10ms);
+  }
+  ASSERT_FALSE(source.shard.get_slot_ownership().is_admitted(kSlot, true));
+  PrepareRequest request = make_request(1);
+  request.slot = get_key_slot("other");
+  send_prepare(primary.front, request, {{"SET", "other", "1"}, {"SET", "{k}2", "1"}});
+  EXPECT_FALSE(primary.front.take_result());
+  // Writes do not wait for a silent target.
+  for (int count = 0; count < 6; ++count) primary.advance_time(100ms);
+  EXPECT_EQ(primary.count_locks(), 1);
 }
 
 void check_lost_slot(Primary& primary) {
@@ -746,6 +793,7 @@ const Rule kRules[] = {
      {"bug_repeat_slow_request_at_lock"}},
     {"MigrationExcludesLocks", check_migration},
     {"OlderWaitsAndYoungerIsRefused", check_wait_die, {"bug_wait_for_older_lock"}},
+    {"AgeInTheFutureNeverWaits", check_future_age, {"bug_wait_with_future_age"}},
     {"OldestWaiterLocksFirst", check_oldest_waiter_first},
     {"WaitWithoutLockLogsNothing", check_wait_without_lock},
     {"WatchedKeyIsCheckedAndLocked", check_watches},
@@ -764,6 +812,8 @@ const Rule kRules[] = {
     {"ReplicaReadWaitsForTheRelease", check_replica, {"bug_read_locked_key"}},
     {"SnapshotHasTheLocks", check_snapshot, {"bug_lose_locks_in_snapshot"}},
     {"SlotFreezesOnlyWithoutLocks", check_slot_move, {"bug_freeze_locked_slot"}},
+    {"DrainOutlastsSlowHomes", check_move_beside_long_locks, {"bug_keep_drain_duration"}},
+    {"MoveThrottlesEveryKeyOfAPart", check_throttled_slot, {"bug_part_ignores_move_throttle"}},
     {"LostSlotLosesItsLocks", check_lost_slot},
     {"ValidationFindsEachChange", check_validation, {"bug_skip_validation"}},
     {"ValidationWaitsForALock", check_validation_of_locked_key},

@@ -296,6 +296,43 @@ TEST_F(TransactionFrontTest, ReturnedScriptKeepsItsPositionAndIsRemembered) {
   EXPECT_THAT(list_requests(0), ElementsAre("EXECUTE EVAL script 1 f"));
 }
 
+TEST_F(TransactionFrontTest, ScriptIsRepeatedWhileOtherClientsChangeItsUndeclaredKey) {
+  client_.send_commands({"EVAL script 2 b c"});
+  send_lock(2);
+  std::vector<std::string> previous_keys;
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(decode_header<ExecuteRequest>(0).undeclared_keys, previous_keys);
+    const std::vector keys{fmt::format("{{c}}{}", round)};
+    refuse_execution(0, {.refusal = HomeRefusal::kUndeclaredKeys,
+                         .keys = keys,
+                         .unused_keys = std::exchange(previous_keys, keys)});
+    accept_abort(2);
+    ASSERT_THAT(client_.take_replies(), IsEmpty());
+    EXPECT_EQ(decode_header<PrepareRequest>(2).work.exports.size(), 2);
+    send_lock(2);
+  }
+}
+
+TEST_F(TransactionFrontTest, AgeFollowsTheWallClockAndNotTheFloorOfAHome) {
+  client_.send_commands({"MSET b 1 a 2"});
+  const AttemptId first_age = decode_header<PrepareRequest>(1).age;
+  const std::uint64_t floor = first_age.number + 1'000'000'000;
+  send_lock(1);
+  refuse_execution(0, {.refusal = HomeRefusal::kBelowFloor, .floor = floor});
+  ScriptedEndpoint::Client other(endpoint_);
+  other.send_commands({"MSET b 1 c 2"});
+  EXPECT_GT(decode_header<PrepareRequest>(2).age, first_age);
+  EXPECT_LT(decode_header<PrepareRequest>(2).age.number, floor);
+}
+
+TEST_F(TransactionFrontTest, AgeFollowsTheTimeOfAParticipant) {
+  client_.send_commands({"MSET b 1 a 2"});
+  const UnixMilliseconds shard_time = ScriptedEndpoint::kStartTime - 3'600'000;
+  send_result(1,
+              PartResult{.refusal = PartRefusal::kConflict, .key = "a", .shard_time = shard_time});
+  EXPECT_EQ(decode_header<PrepareRequest>(1).age.number / 1000, shard_time);
+}
+
 TEST_F(TransactionFrontTest, EndOfAnyWatchedStreamIsAConflict) {
   client_.send_commands({"WATCH b a"});
   get_stream(0).send_reply("+OK");
