@@ -9,4 +9,4 @@ The attempt is undone, and the request moves to its client's own session, like o
 
 **Cost.** `WAIT` is attempted twice.
 
-**Tests.** `endpoint/wait_command_fails_writes_of_other_endpoint_clients`.
+**Tests.** `endpoint/wait_command_fails_writes_of_other_endpoint_clients`, and `test_no_command_delays_another_client_of_its_endpoint`, which runs every command beside a second client.
