@@ -5,5 +5,6 @@
 **Cause.** The close only marked the client's session on the primary, which stays while another thread has its request.
 
 **Fix.** The close cancels that request, which is then undone and dropped. It costs nothing otherwise.
+The first version cancelled every slow request. A model tester found that this undid `SORT ... BY ... STORE` of a client that had reset its connection, against the promise that a large write completes. So only scripts and blocks are cancelled.
 
-**Tests.** `CloseUndoesTheSlowRequestOfItsClient` and `endpoint/killed_client_script_commits`.
+**Tests.** `CloseUndoesTheSlowRequestOfItsClient`, `CloseLetsALargeWriteComplete` and `endpoint/killed_client_script_commits`.

@@ -43,6 +43,7 @@ class RequestOffloader::Execution {
                                                                     operation_, environment_)) {}
 
   DetachedEnvironment& get_environment() { return environment_; }
+  bool has_time_limit() const { return request_.get().has_time_limit(); }
   MonotonicTime get_start_time() const { return start_time_; }
 
   // This is the only method that runs on the other thread. It undoes the transaction there too,
@@ -231,7 +232,8 @@ void RequestOffloader::detach_client(const ShardExecutor& executor) {
 }
 
 void RequestOffloader::cancel_request(const ShardExecutor& executor) {
-  if (is_running_for(executor)) execution_->get_environment().cancel();
+  if (is_running_for(executor) && execution_->has_time_limit())
+    execution_->get_environment().cancel();
 }
 
 void RequestOffloader::cancel_if_outdated() {

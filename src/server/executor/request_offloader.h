@@ -30,7 +30,8 @@ class RequestOffloader {
 
   // Call this before `executor` is destroyed.
   void detach_client(const ShardExecutor& executor);
-  // Stops and undoes the running request if it is that of `executor`, whose session then waits.
+  // Stops and undoes the running request if it is a script or block of `executor`, whose session
+  // then waits. A single large command completes.
   void cancel_request(const ShardExecutor& executor);
   // Stops the running request if the shard can no longer accept its result.
   void cancel_if_outdated();
