@@ -273,6 +273,10 @@ void ClientTracker::send_invalidation(std::optional<std::span<const std::string_
 std::string ClientTracker::route_invalidation(
     std::optional<std::span<const std::string_view>> keys) {
   const PortExecutor& port = client_.get_port_executor();
+  // The user may have been deleted, and must then learn no name.
+  if (!port.get_context().users.has_lease(port.read_clock())) [[unlikely]] {
+    keys.reset();
+  }
   ClientConnection* const receiver =
       options_.redirect_id == 0 ? &client_
                                 : port.find_connection(get_session_id(port, options_.redirect_id));

@@ -19,8 +19,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, run_main, wait_until
 
-KNOWN_ISSUE = "deleted user gets key names after pause"
-IS_RACE_DEPENDENT = True
 IS_SOAK = True
 SHARD_COUNT = 12
 ATTEMPT_COUNT = 4
