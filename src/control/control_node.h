@@ -38,6 +38,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   const config::Configuration& get_configuration() const { return configuration_; }
   const std::string& get_name() const { return self_.name; }
   const std::string& get_site() const { return self_.site; }
+  const PeerConnections& get_peers() const { return peers_; }
   ClusterState get_cluster_state() const {
     return {configuration_,          self_.name,        list_nodes(), get_map(), view_, get_time(),
             get_unix_milliseconds(), is_map_confirmed()};

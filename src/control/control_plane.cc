@@ -74,6 +74,10 @@ class ControlThread final : public ControlPlane {
     return isolation_detector_.poll_isolation(is_urgent);
   }
 
+  std::set<std::string> list_sites_with_lost_nodes(MonotonicTime min_time) const override {
+    return node_.get_peers().list_sites_with_lost_nodes(min_time);
+  }
+
   void query_nodes(ClusterQuery query) override {
     post(&ControlNode::query_nodes, std::move(query));
   }

@@ -142,6 +142,9 @@ class ControlPlane {
   // See IsolationDetector::poll_isolation().
   virtual bool poll_isolation(bool is_urgent) = 0;
 
+  // See PeerConnections::list_sites_with_lost_nodes().
+  virtual std::set<std::string> list_sites_with_lost_nodes(MonotonicTime min_time) const = 0;
+
   // Sends the query to every data node, including this one.
   virtual void query_nodes(ClusterQuery query) = 0;
 

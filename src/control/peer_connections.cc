@@ -47,6 +47,7 @@ void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
   }
   for (const std::string& name : obsolete_names) {
     peers_.erase(name);
+    set_node_lost(name, false);
     handle_close(name);
     exchange_.remove_peer(name);
   }
@@ -223,14 +224,38 @@ void PeerConnections::connect(const NodeRecord& node) {
           [this, name, is_data_node](std::string_view frame) {
             is_data_node ? handle_data_node_frame(name, frame) : handle_log_node_frame(name, frame);
           },
-      .handle_close = [this, name](const Error&) { handle_close(name); },
-      .handle_open = [this, name] { exchange_.handle_link_open(name); }};
+      .handle_close =
+          [this, name, is_data_node](const Error& error) {
+            // A crash closes the link at once. A partition or a pause lets it time out.
+            set_node_lost(name, is_data_node && error.code != ErrorCode::kTimeout);
+            handle_close(name);
+          },
+      .handle_open =
+          [this, name] {
+            set_node_lost(name, false);
+            exchange_.handle_link_open(name);
+          }};
   const std::string_view service = is_data_node ? kControlServiceName : log::kLogNodeStatusService;
   peers_[name] = {
       node, std::make_unique<io::PeerLink>(
                 loop_, context_, io::PeerAddress{name, node.site, {node.host, node.peer_port}},
                 std::string(service), std::move(callbacks), StatusTransport::kLinkTimeout)};
   exchange_.add_peer(node, MonotonicClock::now());
+}
+
+void PeerConnections::set_node_lost(const std::string& node, bool is_lost) {
+  const std::lock_guard lock(lost_nodes_mutex_);
+  lost_nodes_.erase(node);
+  if (is_lost) lost_nodes_[node] = {peers_.at(node).record.site, MonotonicClock::now()};
+}
+
+std::set<std::string> PeerConnections::list_sites_with_lost_nodes(MonotonicTime min_time) const {
+  const std::lock_guard lock(lost_nodes_mutex_);
+  std::set<std::string> sites;
+  for (const auto& [name, node] : lost_nodes_) {
+    if (node.time >= min_time) sites.insert(node.site);
+  }
+  return sites;
 }
 
 io::PeerChannel* PeerConnections::find_channel(const std::string& node, NodeRole role) {

@@ -5,6 +5,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 
 #include "base/random.h"
 #include "control/status_exchange.h"
@@ -42,6 +44,10 @@ class PeerConnections {
   // Returns `node`, or a proxy in a third site if there is no link to it.
   std::string get_next_hop(const std::string& node) const;
 
+  // Thread-safe. Returns the sites of the data nodes whose links have closed since `min_time`, and
+  // have not reopened.
+  std::set<std::string> list_sites_with_lost_nodes(MonotonicTime min_time) const;
+
   // These drop the message for a data node that is unreachable or too far behind.
   void send_message(const std::string& node, const ClientMessage& message);
   // Sends to the copies of `route`, or to all data nodes if that is null. Skips each node for which
@@ -66,7 +72,13 @@ class PeerConnections {
     std::optional<io::Timer> timeout;
   };
 
+  struct LostNode {
+    std::string site;
+    MonotonicTime time;
+  };
+
   void connect(const NodeRecord& node);
+  void set_node_lost(const std::string& node, bool is_lost);
   const NodeRecord* find_proxy(const std::string& node) const;
   void send_on_link(const std::string& node, Request message, Duration timeout,
                     RequestCallback callback);
@@ -83,6 +95,8 @@ class PeerConnections {
   StatusExchange& exchange_;
   std::map<std::string, Peer> peers_;
   std::map<std::string, std::unique_ptr<io::PeerLink>> unmapped_links_;
+  mutable std::mutex lost_nodes_mutex_;
+  std::map<std::string, LostNode> lost_nodes_;
   std::map<std::uint64_t, PendingRequest> requests_;
   std::uint64_t next_request_id_ = 0;
   const std::uint64_t process_id_ = generate_random_integer();

@@ -24,7 +24,9 @@ ClientSession::ClientSession(Router& router, SessionId id, std::string address,
       id_(id),
       client_(connect(*this)),
       parser_(kRequestLimits),
-      address_(std::move(address)) {}
+      address_(std::move(address)) {
+  if (router.get_selector().get_directory().needs_password) state_.flags = kIsUnauthenticated;
+}
 
 ClientSession::~ClientSession() {
   router_.add_memory(-static_cast<std::int64_t>(accounted_bytes_));
@@ -101,13 +103,22 @@ void ClientSession::update_progress() {
       [[unlikely]] {
     end_input();
   }
+  // An unanswered request may be an AUTH, so the input pauses until its reply.
+  const bool exceeds_unauthenticated_limit =
+      (state_.flags & kIsUnauthenticated) != 0 &&
+      input_.size() - request_bytes_ > resp::kUnauthenticatedRequestLimits.max_request_bytes;
+  if (exceeds_unauthenticated_limit && requests_.empty()) [[unlikely]] {
+    end_input(fmt::format("ERR Protocol error: an unauthenticated request exceeds {} bytes",
+                          resp::kUnauthenticatedRequestLimits.max_request_bytes));
+  }
   if (has_input_ended_ && requests_.empty()) [[unlikely]] {
     close();
   }
   account_memory();
   if (is_closed_) return;
   if (has_output_credit_to_report()) router_.schedule_sending(*this);
-  const bool must_pause = request_bytes_ - path_.sent_bytes >= kMaxUnsentBytes;
+  const bool must_pause =
+      exceeds_unauthenticated_limit || request_bytes_ - path_.sent_bytes >= kMaxUnsentBytes;
   if (must_pause != is_input_paused_ && client_) [[unlikely]] {
     is_input_paused_ = must_pause;
     client_->set_input_paused(must_pause);

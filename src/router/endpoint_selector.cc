@@ -246,6 +246,8 @@ Status EndpointSelector::accept_directory(Candidate& candidate, Directory direct
   }
   candidate.node_name = directory.node_name;
   candidate.site = directory.site;
+  if (directory.is_partial && !directory_.endpoints.empty())
+    directory.endpoints = directory_.endpoints;
   if (path_ == nullptr || path_ == &candidate || directory.cluster_id != directory_.cluster_id)
     directory_ = std::move(directory);
   has_new_directory_ = true;

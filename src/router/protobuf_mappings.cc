@@ -8,12 +8,12 @@ namespace keelkv {
 
 KEELKV_MAP_STRUCT(MessageId, MessageId, source, sequence);
 KEELKV_MAP_STRUCT(router::Attach, RouterAttach, secret, generation, host, port, message_ids,
-                  silent_node);
+                  silent_node, failed_site);
 KEELKV_MAP_STRUCT(router::OpenSession, RouterOpenSession, session_id, client_address, ticket, flags,
                   replay_count, waiting_duration, used_timeout);
 KEELKV_MAP_STRUCT(router::EndpointAddress, RouterEndpointAddress, node_name, site, host, port);
 KEELKV_MAP_STRUCT(router::Directory, RouterDirectory, cluster_id, kind, node_name, site,
-                  write_timeout, endpoints);
+                  write_timeout, endpoints, needs_password, is_partial);
 KEELKV_MAP_STRUCT(router::Replay, RouterReplay, bytes, request_count);
 KEELKV_MAP_STRUCT(router::StateUpdate, RouterStateUpdate, ticket, clears_subscriptions,
                   subscriptions, resolved_request, resolved_age, receiver_id, resolved_stamp);

@@ -50,6 +50,7 @@ enum SessionFlag : std::uint32_t {
   kMutesNextReply = 1U << 4,
   kIsTracking = 1U << 5,
   kInvertsCaching = 1U << 6,
+  kIsUnauthenticated = 1U << 7,
 };
 inline constexpr int kWatchedSlotShift = 16;  // The remaining bits have the slot of a WATCH.
 
@@ -77,6 +78,7 @@ struct Attach {
   // The endpoint drops the messages up to these, which an earlier path may have delivered.
   std::vector<MessageId> message_ids;
   std::string silent_node;  // The previous path has ended because this node was silent, if any.
+  std::string failed_site;  // The previous path's connection to this site has broken, if any.
 };
 
 // The endpoint answers with EndpointStatus.
@@ -162,6 +164,9 @@ struct Directory {
   std::string site;
   Duration write_timeout{};
   std::vector<EndpointAddress> endpoints;  // These are all of the cluster's of this kind.
+  bool needs_password = false;             // A new session is unauthenticated.
+  // No session of the link has authenticated, so `endpoints` has only this node's.
+  bool is_partial = false;
 
   bool operator==(const Directory&) const = default;
 };

@@ -207,6 +207,8 @@ bool Router::is_drained(MonotonicTime now) const {
 void Router::change_path(const EndpointSelector::Change& change, MonotonicTime now) {
   ++statistics_.change_counts.at(std::to_underlying(change.cause));
   std::string silent_node = change.cause == Cause::kSilence ? selector_.find_path()->node_name : "";
+  if (change.cause != Cause::kStart)
+    failed_site_ = change.cause == Cause::kFailure ? selector_.find_path()->site : "";
   selector_.apply_change(change, now);
   link_ = change.candidate == nullptr ? nullptr : change.candidate->link.get();
   path_change_time_ = now;
@@ -226,7 +228,8 @@ void Router::change_path(const EndpointSelector::Change& change, MonotonicTime n
       .generation = reach_injection_point("bug_router_keeps_generation") ? 1 : ++generation_,
       .host = advertised_address_->host,
       .port = advertised_address_->port,
-      .silent_node = std::move(silent_node)};
+      .silent_node = std::move(silent_node),
+      .failed_site = failed_site_};
   for (const auto& [id, source] : message_sources_)
     frame.message_ids.push_back({id, source.sequence});
   write_frame<RouterFrame>(link_->get_connection().get_output(), frame);

@@ -124,6 +124,7 @@ class Router final : private EndpointLink::Receiver {
   const RouterOptions options_;
   std::optional<io::Endpoint> advertised_address_;
   EndpointSelector selector_;
+  std::string failed_site_;       // See Attach.
   EndpointLink* link_ = nullptr;  // This is the path, if there is one.
   std::uint64_t generation_ = 0;
   MonotonicTime path_change_time_;

@@ -14,6 +14,7 @@
 #include "server/connection/connection_mover.h"
 #include "server/endpoint/endpoint_feeds.h"
 #include "server/endpoint/endpoint_retirement.h"
+#include "server/endpoint/router_guard.h"
 #include "server/executor/port_executor.h"
 #include "server/port_listeners.h"
 #include "server/shard_copy.h"
@@ -92,6 +93,7 @@ class ClientPort final : public PortExecutor {
   // Returns null at max_clients.
   ClientConnection* add_routed_connection(ClientConnection::TransportFactory make_transport);
   void remove_router(const RouterSocket& router);
+  RouterGuard& get_router_guard() { return router_guard_; }
 
   // --- Pub/Sub ---
 
@@ -194,6 +196,7 @@ class ClientPort final : public PortExecutor {
   EndpointRetirement retirement_{*this};
   ConnectionMover mover_{*this, worker_.get_loop()};
   ConnectionMap connections_;
+  RouterGuard router_guard_;
   std::map<const RouterSocket*, std::unique_ptr<RouterSocket>> routers_;
 };
 

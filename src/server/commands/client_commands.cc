@@ -5,6 +5,7 @@
 #include "server/commands/node_commands.h"
 #include "server/commands/session_commands.h"
 #include "server/endpoint/client_ids.h"
+#include "server/endpoint/session_recorder.h"
 
 namespace keelkv::server {
 namespace {
@@ -136,6 +137,26 @@ resp::Reply make_kill_reply(Arguments arguments, std::int64_t killed_count) {
   return {.type = resp::ReplyType::kSimpleString, .text = "OK"};
 }
 
+// Ends the tickets of the user, if the filters select all its clients.
+void record_killed_user(const PortCall& call) {
+  std::optional<std::string_view> user_name;
+  for (ArgumentReader reader(call.arguments, 2); reader.has_next();) {
+    if (reader.accept_keyword("skipme", 1)) {
+      reader.read_next();
+    } else if (!user_name && reader.accept_keyword("user", 1)) {
+      user_name = reader.read_next();
+    } else {
+      return;
+    }
+  }
+  const User* const user =
+      user_name ? call.port.get_context().users.find_user(*user_name) : nullptr;
+  if (user == nullptr) return;
+  const UnixMilliseconds now = get_unix_milliseconds();
+  call.port.get_router_guard().forget_kills(now - (SessionRecorder::kTicketLifetime / 1ms));
+  call.port.get_router_guard().record_kill(user->get_name(), now);
+}
+
 void execute_kill(const PortCall& call, ReplyWriter& reply) {
   const Arguments arguments = call.arguments;
   const std::array<std::string_view, 2> address_filter{"addr", arguments[2]};
@@ -143,12 +164,10 @@ void execute_kill(const PortCall& call, ReplyWriter& reply) {
       arguments.size() == 3 ? select_sessions(call, {address_filter, 0}, false)
                             : select_sessions(call, {arguments, 2}, true);
   for (ClientConnection* selected : sessions) {
-    if (call.get_client_id(*selected) != call.caller_id) {
-      selected->close_or_abort();
-    } else {
-      call.is_partial ? selected->close_after_input() : selected->close_after_replies();
-    }
+    call.get_client_id(*selected) != call.caller_id ? selected->close_or_abort()
+                                                    : selected->close_after_replies();
   }
+  if (call.is_partial && call.port.is_endpoint()) record_killed_user(call);
   call.is_partial ? reply.write_integer(sessions.size())
                   : write_decoded_reply(make_kill_reply(arguments, std::ssize(sessions)), reply);
 }

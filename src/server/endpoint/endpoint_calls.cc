@@ -138,7 +138,8 @@ ChannelCall::Context EndpointChannel::make_call_context(std::size_t index, bool 
           .client = {.context_index = context_index_,
                      .id = request.is_exclusive ? client_id_ : call_id,
                      .stamp = request.stamp,
-                     .flags = static_cast<std::uint16_t>(request.flags & kFollowsFailedWrite),
+                     .flags = static_cast<std::uint16_t>(request.flags &
+                                                         (kFollowsFailedWrite | kOnlySeeksReceipt)),
                      .memory_budget = get_memory_budget()},
           .part_client_id = uses_watches ? client_id_ : call_id,
           .connection_id = client_id_,

@@ -6,6 +6,7 @@
 #include "server/connection/client_connection.h"
 #include "server/cross_shard/blocking_call.h"
 #include "server/cross_shard/transaction_request.h"
+#include "server/endpoint/routed_session.h"
 #include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/unresolved_read.h"
 
@@ -342,7 +343,12 @@ EndpointChannel::Request* EndpointChannel::try_add_call_request(Slot slot,
     request.stamp = identity.stamp;
     request.arrival_time -= std::exchange(routing_->used_timeout, 0s);
     request.is_router_resend = identity.is_resend;
-    if (identity.is_resend) request.flags = kIsResend;
+    if (identity.is_resend) [[unlikely]] {
+      const RoutedSession* const session = client_.find_routed_session();
+      request.flags = kIsResend;
+      if (session != nullptr && session->may_have_crashed_nodes() && streams_.has_version_5())
+        request.flags |= kOnlySeeksReceipt;
+    }
   } else {
     request.stamp = streams_.get_stamps().issue_stamp();
   }

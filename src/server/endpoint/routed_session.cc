@@ -48,11 +48,17 @@ void RoutedSession::open(ClientConnection& connection, std::shared_ptr<Origin> o
   flags_ = frame.flags;
   replay_count_ = frame.replay_count;
   waiting_duration_ = frame.waiting_duration;
+  follows_two_crashes_ =
+      frame.used_timeout > 0s && link_.have_two_sites_lost_nodes(frame.used_timeout);
   if (const Status status = recorder_.emplace(link_, id_, connection).restore_ticket(frame.ticket);
       !status) {
     return abort(status.error().message);
   }
   if (is_restored()) finish_restoring();
+}
+
+bool RoutedSession::is_authenticated() const {
+  return connection_->get_user() != nullptr && !connection_->is_aborted();
 }
 
 void RoutedSession::finish_restoring() {

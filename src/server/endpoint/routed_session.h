@@ -31,6 +31,7 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   // `connection` owns this object.
   void open(ClientConnection& connection, std::shared_ptr<Origin> origin,
             const router::OpenSession& frame);
+  bool is_authenticated() const;
   bool is_restored() const { return replay_count_ == 0; }
   // `receiver` is null without REDIRECT.
   void restore_tracking(const RoutedSession* receiver);
@@ -48,6 +49,8 @@ class RoutedSession final : public ClientTransport, private RequestSource {
 
   // Returns whether another endpoint may have executed the current request.
   bool is_resend() const { return !runs_.empty() && is_restored() && runs_[0].is_resend; }
+  // Returns whether the current request is a resend that must not execute; see kOnlySeeksReceipt.
+  bool may_have_crashed_nodes() const { return follows_two_crashes_ && is_resend(); }
   // Returns false if the client may have got the message from an earlier endpoint.
   bool accept_message(const MessageId& id);
   const MessagePublisher& get_publisher() const { return publisher_; }
@@ -124,6 +127,7 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   bool is_input_paused_ = false;
   bool needs_drain_ = false;
   bool needs_close_ = false;
+  bool follows_two_crashes_ = false;
   bool was_delegated_ = false;  // This describes the current request.
   bool has_answered_resend_ = false;
   bool is_first_chunk_started_ = false;

@@ -1,5 +1,6 @@
 #include "server/endpoint/router_link.h"
 
+#include "io/endpoint.h"
 #include "server/endpoint/endpoint_channel.h"
 
 namespace keelkv::server {
@@ -41,7 +42,12 @@ std::size_t RouterLink::handle_input(std::string_view input) {
       read_frames<RouterFrame>(input, [this](const auto& frame) { return handle_frame(frame); });
   if (host_.get_connection().get_queued_bytes() > kMaxQueuedBytes)
     consumed_bytes = make_protocol_error("the router does not read");
-  if (!consumed_bytes) host_.close_link(consumed_bytes.error());
+  if (!consumed_bytes) {
+    host_.close_link(consumed_bytes.error());
+  } else if (!is_authenticated_) [[unlikely]] {
+    host_.charge_unauthenticated_bytes(input.size() - *consumed_bytes +
+                                       host_.get_connection().get_queued_bytes());
+  }
   return consumed_bytes.value_or(input.size());
 }
 
@@ -52,6 +58,7 @@ Status RouterLink::handle_frame(const Attach& frame) {
   origin_->id = signer_->derive_origin_id() | 1U;
   origin_->generation = frame.generation;
   if (frame.silent_node != port_.get_context().node_name) silent_node_ = frame.silent_node;
+  failed_site_ = frame.failed_site.substr(0, kMaxAddressBytes);
   if (frame.message_ids.size() > kMaxMessageSourceCount)
     return make_protocol_error("too many sources");
   for (const MessageId& id : frame.message_ids) earlier_sequences_[id.source] = id.sequence;
@@ -91,11 +98,18 @@ Status RouterLink::handle_frame(const OpenSession& frame) {
     return make_protocol_error("invalid OpenSession");
   }
   RoutedSession* session = nullptr;
-  ClientConnection* const connection = host_.add_connection([&](io::StreamHandler& handler) {
+  const auto make_transport = [&](io::StreamHandler& handler) {
     auto transport = std::make_unique<RoutedSession>(*this, frame.session_id, handler);
     session = transport.get();
     return transport;
-  });
+  };
+  // One connection without a password must not use up max_clients.
+  const bool is_refused =
+      !is_authenticated_ && !sessions_.empty() && host_.is_near_max_clients() &&
+      !signer_->verify_ticket(frame.session_id, frame.ticket, host_.read_unix_time())
+           .value_or(Ticket())
+           .user;
+  ClientConnection* const connection = is_refused ? nullptr : host_.add_connection(make_transport);
   if (connection == nullptr) {
     write_frame(SessionClosed{frame.session_id, "max number of clients reached"});
     return {};
@@ -103,10 +117,10 @@ Status RouterLink::handle_frame(const OpenSession& frame) {
   sessions_.emplace(frame.session_id, session);
   ClientInfo& info = connection->get_info();
   info.is_routed = true;
-  info.address = frame.client_address;
-  std::ranges::replace(info.address, ' ', '_');
+  info.address = make_client_address(frame.client_address);
   if (port_.get_endpoint_kind() == EndpointKind::kCluster) info.endpoint_address = router_address_;
   session->open(*connection, origin_, frame);
+  record_authentication(*session);
   // That node may also be a relay, whose silence the resends would otherwise have to wait for
   // again.
   if (!silent_node_.empty() && connection->get_user() != nullptr)
@@ -129,6 +143,28 @@ Status RouterLink::handle_frame(const SessionFrame& frame) {
 }
 
 // --- Sessions ---
+
+// A router's clients are on its own machine, whose loopback address identifies none of them.
+std::string RouterLink::make_client_address(std::string_view stated_address) const {
+  const Result<io::Endpoint> address = io::parse_endpoint(stated_address);
+  return io::format_endpoint({host_.get_peer_host(), address ? address->port : std::uint16_t{0}});
+}
+
+void RouterLink::record_authentication(const RoutedSession& session) {
+  if (is_authenticated_ || !session.is_authenticated()) [[likely]] {
+    return;
+  }
+  is_authenticated_ = true;
+  host_.charge_unauthenticated_bytes(0);
+  update_directory();
+}
+
+// This node may not have noticed the crash of the router's previous endpoint yet.
+bool RouterLink::have_two_sites_lost_nodes(Duration duration) const {
+  std::set<std::string> sites = host_.list_sites_with_lost_nodes(port_.read_clock() - duration);
+  if (!failed_site_.empty()) sites.insert(failed_site_);
+  return sites.size() >= 2;
+}
 
 RoutedSession* RouterLink::find_session(SessionId id) const {
   const auto entry = sessions_.find(id);
@@ -173,6 +209,7 @@ void RouterLink::flush() {
       write_frame(MessagePosition{{source, sequence}});
     RoutedSession& session = ready_sessions_.front();
     ready_sessions_.pop_front();
+    record_authentication(session);
     session.send_frames();
   }
 }
@@ -199,7 +236,13 @@ void RouterLink::update_directory() {
                       .node_name = std::string(context.node_name),
                       .site = std::string(context.site),
                       .write_timeout = host_.get_write_timeout()};
+  const User& default_user = *context.users.find_user(kDefaultUserName);
+  directory.needs_password = !default_user.is_enabled() || !default_user.accepts_any_password();
+  // A router of release 0.5 would forget the endpoints that it has learned.
+  directory.is_partial = directory.needs_password && !is_authenticated_ &&
+                         topology.cluster_version >= ClusterVersion::k5;
   for (const control::NodeEndpoints& node : topology.endpoints) {
+    if (directory.is_partial && node.node_name != context.node_name) continue;
     if (const std::uint16_t port = node.ports.get_port(directory.kind); port != 0)
       directory.endpoints.push_back({node.node_name, node.site, node.host, port});
   }
@@ -211,7 +254,7 @@ void RouterLink::update_directory() {
 void RouterLink::tick() {
   const MonotonicTime now = port_.read_clock();
   const SharedState previous = std::exchange(state_, port_.get_context().state);
-  if (state_.topology != previous.topology) update_directory();
+  if (state_.topology != previous.topology || state_.users != previous.users) update_directory();
   if (const Health health = host_.poll_health(/*has_late_request=*/false); health != health_)
     send_status(health, /*answers_heartbeat=*/false);
   if (const bool has_new_users = state_.users != previous.users;

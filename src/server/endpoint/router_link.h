@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <unordered_map>
 
 #include "router/connection.h"
@@ -39,6 +40,22 @@ class RouterLink final : public io::StreamHandler {
     virtual void schedule_flush() = 0;
     // Destroys the link, possibly at once.
     virtual void close_link(const Error& error) = 0;
+
+    // A host without sockets, limits or other nodes needs none of the following.
+
+    // Returns the IP address of the router's machine.
+    virtual std::string get_peer_host() const { return {}; }
+    virtual bool is_near_max_clients() const { return false; }
+    // The link has no authenticated session, and buffers this much. It may be destroyed at once.
+    virtual void charge_unauthenticated_bytes(std::size_t /*byte_count*/) {}
+    // See RouterGuard.
+    virtual std::optional<UnixMilliseconds> find_kill_time(const std::string& /*user_name*/) const {
+      return std::nullopt;
+    }
+    // See control::PeerConnections.
+    virtual std::set<std::string> list_sites_with_lost_nodes(MonotonicTime /*min_time*/) const {
+      return {};
+    }
   };
 
   // `ticket_key` is the cluster's.
@@ -74,6 +91,8 @@ class RouterLink final : public io::StreamHandler {
   void remove_session(router::SessionId id, std::string_view error);
   // See RoutedSession::accept_message().
   bool accept_message(const MessageId& id);
+  // Returns whether data nodes of two sites seem to have crashed within the last `duration`.
+  bool have_two_sites_lost_nodes(Duration duration) const;
   void raise_min_stamp(router::Stamp stamp);
   void start_timer(router::SessionId id, ClientTransport::Timer timer, Duration delay,
                    std::function<void()> action);
@@ -102,16 +121,20 @@ class RouterLink final : public io::StreamHandler {
 
   void send_status(router::Health health, bool answers_heartbeat);
   void update_directory();
+  void record_authentication(const RoutedSession& session);
+  std::string make_client_address(std::string_view stated_address) const;
   void run_timers(MonotonicTime now);
 
   Host& host_;
   PortExecutor& port_;
   const std::string ticket_key_;
-  // These four are set by Attach.
+  // These five are set by Attach.
   std::optional<router::TicketSigner> signer_;
   std::shared_ptr<Origin> origin_;
   std::string router_address_;
   std::string silent_node_;
+  std::string failed_site_;
+  bool is_authenticated_ = false;  // One of the sessions has had a user.
   router::Health health_ = router::Health::kServing;
   router::Stamp min_stamp_ = 0;
   router::Directory directory_;

@@ -12,6 +12,9 @@ using namespace router;
 // The router's requests are replaced by a list once they exceed the subscriptions by this much.
 constexpr std::size_t kMaxExcessReplayBytes = 16 * kKiB;
 
+// The nodes record a kill at different times, and by different clocks.
+constexpr UnixMilliseconds kKillTimeMarginMs = 5000;
+
 // Only the commands that subscribe and unsubscribe have this flag.
 constexpr std::uint32_t kChangesSubscriptions = kIgnoresReplyMode;
 
@@ -29,6 +32,9 @@ Status SessionRecorder::restore_ticket(std::string_view bytes) {
       return make_error(ErrorCode::kPermissionDenied, "its user {} has been deleted or disabled",
                         ticket_.user->name);
     }
+    if (link_.get_host().find_kill_time(ticket_.user->name) >= get_issue_time())
+      return make_error(ErrorCode::kPermissionDenied, "CLIENT KILL has selected its user {}",
+                        ticket_.user->name);
     connection_.refresh_input_limits();
   }
   connection_.get_reply().set_protocol(ticket_.is_resp3 ? resp::Protocol::kResp3
@@ -87,7 +93,7 @@ bool SessionRecorder::receives_invalidations() const {
 }
 
 std::uint32_t SessionRecorder::read_flags() const {
-  std::uint32_t flags = 0;
+  std::uint32_t flags = connection_.get_user() == nullptr ? std::uint32_t{kIsUnauthenticated} : 0;
   if (const CommandQueue* const queue = connection_.find_command_queue())
     flags |= queue->has_rejected_command ? kIsInBlock | kIsBlockRejected : kIsInBlock;
   if (const std::optional<Slot> slot = connection_.find_endpoint_channel()->find_watched_slot())
@@ -127,8 +133,12 @@ void SessionRecorder::finish_request(bool has_failed) {
 bool SessionRecorder::check_state(UnixMilliseconds now, bool has_new_users) {
   // The user may have lost a channel that only an earlier request names.
   must_list_subscriptions_ |= has_new_users && replay_bytes_ > 0;
-  must_renew_ticket_ |= ticket_.expiry_time != 0 &&
-                        (ticket_.expiry_time - now) * 1ms < kTicketLifetime - kTicketRenewalAge;
+  must_renew_ticket_ |=
+      ticket_.expiry_time != 0 && (now - get_issue_time()) * 1ms > kTicketRenewalAge;
+  // This session has outlived the kill, or has begun after it.
+  must_renew_ticket_ |=
+      ticket_.user && !connection_.is_closing() &&
+      link_.get_host().find_kill_time(ticket_.user->name) > get_issue_time() - kKillTimeMarginMs;
   const bool is_admitted = connection_.get_authorization().is_admission_confirmed();
   return is_dirty_ |= must_list_subscriptions_ || must_renew_ticket_ ||
                       is_admitted != ticket_.user.has_value() ||

@@ -59,6 +59,7 @@ class SessionRecorder {
   }
 
  private:
+  UnixMilliseconds get_issue_time() const { return ticket_.expiry_time - (kTicketLifetime / 1ms); }
   router::Ticket make_ticket() const;
   void write_update(router::Stamp end_stamp, std::string& output);
   void list_subscriptions();

@@ -34,6 +34,13 @@ const CommandSpec& resolve_wrapped_command(Session& client, Arguments arguments,
   return *spec;
 }
 
+// The token can select any slot, so its option PAUSE needs the permission to pause other clients.
+bool may_pause_writers(const Session& client) {
+  const std::array<std::string_view, 3> command{"CLIENT", "PAUSE", "0"};
+  const CommandSpec* const spec = client.get_command_table().resolve_command(command);
+  return spec == nullptr || (client.get_user() != nullptr && client.get_user()->may_run(*spec));
+}
+
 void execute_idempotent(Session& client, Arguments arguments, ReplyWriter& /*reply*/) {
   const TokenRequest token = parse_client_token(client, arguments);
   std::optional<Slot> slot = get_key_slot(token.name);
@@ -44,7 +51,7 @@ void execute_idempotent(Session& client, Arguments arguments, ReplyWriter& /*rep
   if (!admit_transaction(client, request, uses_all_slots(spec))) return;
   if (const auto error = check_nested_command(client, spec, token.command))
     throw_error("{}", *error);
-  if (token.pause_ms > 0) {
+  if (token.pause_ms > 0 && may_pause_writers(client)) {
     const bool is_refused = !client.get_watches().is_key_unchanged(token.watched_key.value_or(""));
     shard::Shard& copy = *client.get_port_executor().find_shard();
     copy.pause_other_writers(client.get_output().get_gate(), get_key_slot(token.name),

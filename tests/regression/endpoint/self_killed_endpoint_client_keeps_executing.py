@@ -10,7 +10,6 @@ the caller.
 from regression.support.guard_helpers import call_checked, connect_as_user, get_endpoint
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "self killed endpoint client keeps executing"
 IS_SOAK = True
 
 

@@ -1,6 +1,6 @@
 """The address in CLIENT LIST identifies one connection, and CLIENT KILL ADDR closes only that one.
 
-1. Start two routers, as on two application machines.
+1. Start two routers, whose connections come from two IP addresses, as on two application machines.
 2. Connect one client to each from the same source port, as two machines' kernels can choose.
 3. Read the first client's address from CLIENT LIST, and send CLIENT KILL ADDR with it.
 4. The second client must still be connected.
@@ -8,10 +8,11 @@ The control uses two source ports.
 """
 
 import socket
+from contextlib import ExitStack
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_main, wait_until
+from regression.support.guard_helpers import Proxy, get_endpoint, start_router
 
-KNOWN_ISSUE = "client kill addr closes clients of other routers"
 IS_SOAK = True
 SOURCE_PORT = 21000
 
@@ -36,16 +37,17 @@ def find_client_address(connection, name):
 
 
 def main():
-    with Cluster(1, "--routers", "standalone") as cluster:
+    with Cluster(1) as cluster, ExitStack() as routers:
         status = cluster.get_status()
         clients = []
-        for index, router in enumerate(status["routers"][:2]):
-            wait_until(
-                lambda: Connection(router["address"]).call("PING") == "PONG",
-                60,
-                "the router's endpoint",
+        for index, site in enumerate("ab"):
+            endpoint = get_endpoint(cluster, site, "standalone")
+            proxy = Proxy(6500 + index, endpoint, source_host=f"127.0.0.{2 + index}")
+            address = f"127.0.0.1:{6379 + index}"
+            routers.enter_context(
+                start_router([proxy.address], "--silence-timeout", "60s", address=address)
             )
-            clients.append(BoundConnection(router["address"], SOURCE_PORT + index * IS_CONTROL))
+            clients.append(BoundConnection(address, SOURCE_PORT + index * IS_CONTROL))
             if (reply := clients[-1].call("CLIENT", "SETNAME", f"client-{index}")) != "OK":
                 raise SetupError(f"CLIENT SETNAME returned {reply!r}")
         operator = Connection(status["sites"][2]["standalone_endpoints"][0], 30)

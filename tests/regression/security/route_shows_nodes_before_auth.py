@@ -16,7 +16,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, run_main
 
-KNOWN_ISSUE = "route shows nodes before auth"
 IS_SOAK = True
 
 

@@ -8,6 +8,7 @@ import tempfile
 import threading
 from pathlib import Path
 
+from harness.resp import split_address
 from regression.scenario import EXECUTABLE, Cluster, Connection, ErrorReply, SetupError, wait_until
 
 MIB = 1 << 20
@@ -89,10 +90,11 @@ def start_router(endpoints, *options, address="127.0.0.1:6379"):
 
 class Proxy:
     """Forwards connections from `port` to `target`. While `drops_replies` is true, it discards the
-    target's bytes.
+    target's bytes. The target sees the connections come from `source_host`.
     """
 
-    def __init__(self, port, target):
+    def __init__(self, port, target, source_host="127.0.0.1"):
+        self.source_host = source_host
         self.address, self.target = f"127.0.0.1:{port}", target
         self.drops_replies = False
         self.sockets = []
@@ -102,7 +104,9 @@ class Proxy:
     def accept_connections(self):
         while True:
             client, _ = self.listener.accept()
-            server = open_socket(self.target, None)
+            server = socket.create_connection(
+                split_address(self.target), None, (self.source_host, 0)
+            )
             self.sockets += [client, server]
             for source, destination in ((client, server), (server, client)):
                 source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -57,6 +57,35 @@ TEST_F(SessionTest, ResendsUnansweredRequestsWithTheirStampsOnAHigherGeneration)
   EXPECT_EQ(client.output, ":1\r\n:2\r\n:3\r\n");
 }
 
+TEST_F(SessionTest, LargeRequestOfAnUnauthenticatedClientWaitsForAuthOrIsRefused) {
+  Directory directory = router_->get_selector().get_directory();
+  directory.needs_password = true;
+  get_path().send(directory);
+  exchange_frames();
+  const std::string request = make_set_request(kMiB);
+  const std::string first_part = request.substr(0, request.size() / 2);
+  Peer& accepted_client = add_client_with_input("AUTH right\r\n" + first_part);
+  Peer& refused_client = add_client_with_input("AUTH wrong\r\n" + first_part);
+  EXPECT_TRUE(accepted_client.is_input_paused);
+  EXPECT_THAT(add_client_with_input(first_part).output, StartsWith("-ERR Protocol error"));
+
+  answer(1, "+OK\r\n");
+  answer(2, "-WRONGPASS\r\n", {.answered_count = 1, .flags = kIsUnauthenticated});
+  EXPECT_FALSE(accepted_client.is_input_paused || accepted_client.is_closing);
+  EXPECT_THAT(refused_client.output, StartsWith("-WRONGPASS\r\n-ERR Protocol error"));
+}
+
+TEST_F(SessionTest, PartialDirectoryKeepsTheLearnedEndpoints) {
+  Directory directory = router_->get_selector().get_directory();
+  directory.endpoints.resize(1);
+  directory.is_partial = true;
+  get_path().send(directory);
+  advance_time(50ms);
+  crash_path();
+  EXPECT_NE(get_path_name(), "none");
+  EXPECT_EQ(get_path().list_frames<Attach>().at(0).failed_site, "a");
+}
+
 TEST_F(SessionTest, DiscardsThePartOfAReplyWhoseEndpointHasFailed) {
   Peer& client = add_client_with_input("GET a\r\n");
   get_path().send(Output{1, std::nullopt, "$3\r\nol"});
