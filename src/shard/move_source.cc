@@ -397,11 +397,10 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
   const bool has_cause = context_.host.get_cluster_version() >= ClusterVersion::k5;
   if (has_cause || !table.is_empty()) {
     const std::string outcomes = table.is_empty() ? "" : table.encode_export(frozen.slots);
-    ImportFinishWithOutcomes request{std::move(finish), reads_.is_being_read(now), outcomes};
-    context_.send_message(
-        frozen.peer_shard,
-        has_cause ? SlotMoveMessage(ImportFinishWithCause{std::move(request), context_.applied_lsn})
-                  : SlotMoveMessage(std::move(request)));
+    ImportFinishWithCause message{{std::move(finish), reads_.is_being_read(now), outcomes},
+                                  context_.applied_lsn};
+    if (has_cause) return context_.send_message(frozen.peer_shard, std::move(message));
+    context_.send_message(frozen.peer_shard, std::move(message.request));
   } else if (reads_.is_being_read(now)) {
     context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
   } else {
