@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, HealthyCluster, run_main
 from regression.support.endpoint_helpers import CLUSTER_OPTIONS, get_endpoint
 
-IS_SOAK = True
 SCRIPT = """
 local id = redis.call('INCR', KEYS[1])
 redis.call('HSET', 'match:' .. id, 'winner', ARGV[1])

@@ -13,7 +13,6 @@ from regression.scenario import IS_CONTROL, run_main
 from regression.support.cluster_helpers import SmallCluster, call_checked
 from regression.support.cross_shard import connect_to_endpoint, find_tag
 
-IS_SOAK = True
 CALL_COUNT = 300
 SCRIPT = """
 local key = KEYS[1]
