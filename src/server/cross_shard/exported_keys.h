@@ -49,6 +49,7 @@ struct ExportedKey {
   // Unless this is empty, it is a result of store::Hash::encode_packed_fields() that creates the
   // key, and `effects` only set the deadline.
   std::string packed_fields;
+  bool is_migrating = false;  // Its shard refuses writes, so the request may only read there.
 
   // Returns 0 if the key is missing.
   std::size_t get_value_bytes() const { return effects.size() + packed_fields.size(); }

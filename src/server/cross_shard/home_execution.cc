@@ -305,6 +305,10 @@ class HomeExecution {
     }
     for (std::size_t index = 0; index < effects.parts.size(); ++index) {
       const PartEffects& part = effects.parts[index];
+      if (!part.effects.empty() &&
+          std::ranges::any_of(header_.parts[index].exported_keys, &ExportedKey::is_migrating)) {
+        abort_request(Outcome::kMigrating, commands::kMigratingError);
+      }
       const bool is_large = part.growth_bytes > 0 && part.effects.size() > kMaxSmallEffectsBytes;
       const std::uint64_t needed_bytes =
           part.growth_bytes + (is_large ? kReleaseCopyCount * part.effects.size() : 0);

@@ -160,6 +160,7 @@ bool PartRun::export_keys() {
     std::optional<ExportedKey> exported =
         export_key(context_.transaction, request, remaining_bytes);
     if (!exported) return refuse(PartRefusal::kLargeKey, request.name);
+    exported->is_migrating = context_.transaction.is_migrating();
     remaining_bytes -= std::min(remaining_bytes, exported->get_value_bytes());
     keys_[make_exported_key(request)].is_exclusive |= exported->is_writable;
     result_.exported_keys.push_back(*std::move(exported));
@@ -169,8 +170,9 @@ bool PartRun::export_keys() {
 
 void PartRun::check_write_limits() {
   const commands::Environment& environment = context_.environment;
+  // Only the home learns whether a script writes the other exports.
   if (context_.transaction.is_migrating() &&
-      std::ranges::any_of(result_.exported_keys, &ExportedKey::is_writable)) {
+      std::ranges::any_of(result_.exported_keys, &ExportedKey::is_token)) {
     return set_error(Outcome::kMigrating, commands::kMigratingError);
   }
   for (const auto& [spec, arguments] : commands_) {

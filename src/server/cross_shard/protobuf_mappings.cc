@@ -16,7 +16,8 @@ KEELKV_MAP_STRUCT(cross_shard::LogPosition, ShardLogPosition, shard, lsn);
 KEELKV_MAP_STRUCT(cross_shard::ExportRequest, ExportRequest, name, is_token, may_write, may_create,
                   needs_value, end_element_count, needs_final_deadlines, members);
 KEELKV_MAP_STRUCT(cross_shard::ExportedKey, ExportedKey, name, is_token, is_writable, effects,
-                  omitted_element_count, is_partial, has_provisional_deadlines, packed_fields);
+                  omitted_element_count, is_partial, has_provisional_deadlines, packed_fields,
+                  is_migrating);
 KEELKV_MAP_STRUCT(cross_shard::PartWork, PartWork, argument_counts, exports, watched_keys,
                   is_forced);
 KEELKV_MAP_STRUCT(cross_shard::PrepareRequest, PartPrepareRequest, attempt, age, home_slot, slot,

@@ -54,7 +54,8 @@ class HomeTest : public testing::Test {
     const ExportedKey key{.name = "remote",
                           .is_writable = true,
                           .effects = std::move(effects),
-                          .packed_fields = std::move(packed_fields)};
+                          .packed_fields = std::move(packed_fields),
+                          .is_migrating = is_migrating};
     const ExecuteRequest request{.attempt = {number, 1},
                                  .age = {number, 1},
                                  .home_slot = kHomeSlot,
@@ -87,6 +88,7 @@ class HomeTest : public testing::Test {
                             [this](resp::Reply reply) { replies.push_back(std::move(reply)); }};
   std::uint64_t reserved_bytes = 64 * kKiB;
   bool is_read_only = false;
+  bool is_migrating = false;
   std::vector<std::string> undeclared_keys;
   std::string client_reply;
 };
@@ -153,6 +155,16 @@ TEST_F(HomeTest, SlowScriptNeedsLocksForItsExports) {
   node.copy.advance_time(1s);
   EXPECT_EQ(execute(3, slow_script).refusal, HomeRefusal::kNone);
   EXPECT_EQ(client_reply, "1");
+}
+
+TEST_F(HomeTest, ScriptMayOnlyReadTheKeyOfAMigratingPart) {
+  is_migrating = true;
+  execute(1, {"EVAL", "return redis.call('STRLEN', 'remote')", "0"}, make_string_effect("abc"));
+  EXPECT_EQ(client_reply, "3");
+  const std::uint64_t digest = get_digest();
+  execute(2, {"EVAL", "return redis.call('MSET', 'home', 1, 'remote', 2)", "0"});
+  EXPECT_THAT(client_reply, testing::HasSubstr("MIGRATING"));
+  EXPECT_EQ(get_digest(), digest);
 }
 
 TEST_F(HomeTest, WriteBehindAnUndeclaredKeyBreaksNoWatch) {

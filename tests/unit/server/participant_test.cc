@@ -360,6 +360,19 @@ void check_migration(Primary& primary) {
   EXPECT_EQ(primary.count_locks(), 0);
 }
 
+void check_export_in_migration(Primary& primary) {
+  primary.client.execute({{"MIGRATION", "BEGIN", "k", "1"}});
+  PrepareRequest request = make_request(1);
+  request.slot = get_key_slot("other");
+  request.work.exports = {make_token_export("other")};
+  EXPECT_THAT(primary.prepare(request).error, StartsWith("MIGRATING"));
+  primary.release({.attempt = request.attempt, .slot = request.slot});
+  request.work.exports = {make_whole_export("other")};
+  const PartResult result = primary.prepare(request);
+  EXPECT_EQ(result.error, "");
+  EXPECT_TRUE(result.exported_keys.at(0).is_migrating);
+}
+
 // --- Other transactions ---
 
 void check_wait_die(Primary& primary) {
@@ -792,6 +805,7 @@ const Rule kRules[] = {
      check_slow_script,
      {"bug_repeat_slow_request_at_lock"}},
     {"MigrationExcludesLocks", check_migration},
+    {"MigrationLeavesExportsToTheHome", check_export_in_migration},
     {"OlderWaitsAndYoungerIsRefused", check_wait_die, {"bug_wait_for_older_lock"}},
     {"AgeInTheFutureNeverWaits", check_future_age, {"bug_wait_with_future_age"}},
     {"OldestWaiterLocksFirst", check_oldest_waiter_first},
