@@ -264,10 +264,9 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
                                             const Deadlines& deadlines) {
   for (const store::Entry* entry : list_archived_tokens(shard, slot)) {
     TokenValue value = TokenValue::decode(entry->get_string());
-    if (value.version < TokenValue::kUnscopedVersion || entry->get_deadline() == store::kNoDeadline)
-      continue;
-    const Token token{slot, std::string(entry->get_name()), value.version, entry->get_deadline(),
-                      decode_scope(value.scope, value.version)};
+    if (value.version < TokenValue::kUnscopedVersion) continue;
+    const Token token{slot, std::string(entry->get_name()), value.version,
+                      get_restored_deadline(*entry), decode_scope(value.scope, value.version)};
     const Coverage coverage = compute_coverage(token);
     if (coverage < Coverage::kSome) continue;
     mark_examined(token);

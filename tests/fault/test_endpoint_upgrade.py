@@ -176,3 +176,34 @@ def test_previous_release_refuses_the_archive_after_finalization(start_cluster, 
     restore = run_keelkv(*arguments, executable=PREVIOUS_KEELKV, check=False)
     assert "has format version 3" in restore.stderr
     assert backup.count_archived_keys(archive) == backup.count_keys(cluster) == 20
+
+
+@pytest.mark.parametrize("selection", [[], ["--hash-tag", "player"]], ids=["whole", "repair"])
+def test_restore_keeps_a_token_that_the_previous_release_left_without_a_deadline(
+    start_cluster, tmp_path, selection
+):
+    cluster = start_cluster(executable=PREVIOUS_KEELKV, settings=SETTINGS)
+    block = [
+        ("MULTI",),
+        ("IDEMPOTENT", "{player}payout"),
+        ("INCRBY", "{player}gold", 50),
+        ("ZUNIONSTORE", "{player}board", 1, "board"),
+        ("EXEC",),
+    ]
+    archive = ["--archive", tmp_path / "archive"]
+    with cluster.connect_to_endpoint("standalone") as connection:
+        for first in range(0, 100_000, 1000):
+            members = range(first, first + 1000)
+            connection.execute(
+                "ZADD", "board", *(word for rank in members for word in (rank, rank))
+            )
+        assert connection.execute_pipeline(block)[-1] == ["OK", 50, 100_000]
+    backup.run_backup_once(cluster, archive)
+
+    target = start_cluster(settings=SETTINGS)
+    if selection:
+        latest_time = backup.format_time(backup.read_restorable_range(archive)["latest"])
+        selection = [*selection, "--time", latest_time, "--replace"]
+    run_keelkv("restore", *archive, *selection, "--address", target.address)
+    with target.connect_to_endpoint("standalone") as connection:
+        assert connection.execute_pipeline(block)[-1] == ["DUPLICATE", 50, 100_000]
