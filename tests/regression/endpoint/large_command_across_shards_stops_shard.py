@@ -32,15 +32,15 @@ def main():
             indexes = range(first_index, first_index + BATCH_SIZE)
             call_checked(writer, "SADD", tag + "source", *(f"member{index}" for index in indexes))
         command = ["IDEMPOTENT", token, "ZUNIONSTORE", tag + "destination", 1, tag + "source"]
-        union, delay_s = executor.submit(measure_call, client, *command), 0
+        union, delay_s, replies = executor.submit(measure_call, client, *command), 0, set()
         while not union.done():
             start_time = time.monotonic()
-            writer.call("SET", tag + "unrelated", 1)
+            replies.add(writer.call("SET", tag + "unrelated", 1))
             delay_s = max(delay_s, time.monotonic() - start_time)
     duration_s = union.result()
     return (
-        delay_s < duration_s / 4,
-        f"a union of {duration_s:.2f} s delayed a write {delay_s:.2f} s",
+        replies == {"OK"} and delay_s < duration_s / 4,
+        f"a union of {duration_s:.2f} s delayed a write for {delay_s:.2f} s; replies {replies}",
     )
 
 
