@@ -136,6 +136,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [draining.md](draining.md): A drained node gets no primaries, gateways or replacements, and a returning site waits for all its machines.
 - [hot-shards.md](hot-shards.md): The controller spreads a saturated worker's hot slots in one decision, and each worker takes an import.
 - [shard-message-routing.md](shard-message-routing.md): `SPUBLISH` goes only to the nodes with a copy of its shard.
+- [cluster-version-5.md](cluster-version-5.md): Everything that release 0.5.0 cannot read waits for cluster version 5.
 
 ## Backup and migration
 
@@ -173,6 +174,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [sanitizers-and-fuzzers.md](sanitizers-and-fuzzers.md): A gateway stops resending a request after two nodes have stopped with it, and the new threads and parsers run under sanitizers and fuzzers.
 - [test-review.md](test-review.md): Each test edit after 0.2.0 has a verdict on its strictness, and lost assertions were restored.
 - [ci-time.md](ci-time.md): CI builds first, and then runs its CPU-bound stages on spare cores beside the tests that wait.
+- [transaction-promises.md](transaction-promises.md): The promises and limits that came with transactions across shards, and those that became weaker.
 
 ## Instruments and measurements
 
@@ -208,6 +210,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [backup-compares-lsns-without-epochs.md](backup-compares-lsns-without-epochs.md): The backup compared LSNs without their epochs.
 - [backup-loses-all-log-nodes.md](backup-loses-all-log-nodes.md): A backup that missed the replacement of all log nodes stayed stuck.
 - [blocked-command-uses-old-time.md](blocked-command-uses-old-time.md): A blocked command used the time of an earlier request.
+- [blocked-pop-at-export-limit.md](blocked-pop-at-export-limit.md): A blocked pop across shards got a size error.
 - [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
 - [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
@@ -215,16 +218,20 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [certificate-reload-race.md](certificate-reload-race.md): A certificate reload raced with a new TLS connection.
 - [changed-client-port.md](changed-client-port.md): A changed client port did not listen.
 - [cjson-buffer-leak.md](cjson-buffer-leak.md): An interrupted cjson call leaked its buffer.
+- [client-kill-through-routers.md](client-kill-through-routers.md): `CLIENT KILL` missed routed clients, and hit others.
 - [clients-of-stopped-gateway.md](clients-of-stopped-gateway.md): Two stock clients keep a stopped gateway (open).
+- [close-resets-replies.md](close-resets-replies.md): A close destroyed unread replies, so stock clients applied writes twice.
 - [closed-connections-of-loading-copy.md](closed-connections-of-loading-copy.md): Bug: closed connections counted toward max_clients while a copy loaded.
 - [compressed-snapshot-format.md](compressed-snapshot-format.md): Snapshots of 0.3.0 with compressed values did not load.
 - [concurrent-stores-all-refused.md](concurrent-stores-all-refused.md): Concurrent large writes were all refused, although one would have fitted.
 - [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
 - [connection-state-within-transaction.md](connection-state-within-transaction.md): Bug: a transaction's commands ignored its AUTH and SUBSCRIBE.
+- [contention-for-undeclared-keys.md](contention-for-undeclared-keys.md): Contention failed a script with one undeclared key.
 - [copied-expired-field.md](copied-expired-field.md): A live migration lost a write to an expired field of a copied hash.
 - [copy-caught-up-with-empty-member.md](copy-caught-up-with-empty-member.md): A starting copy served an empty state.
 - [corrupt-only-snapshot.md](corrupt-only-snapshot.md): A corrupt snapshot blocked the rebuild from three complete logs.
 - [corrupt-uncommitted-tail.md](corrupt-uncommitted-tail.md): One corrupt uncommitted entry blocked every election.
+- [creation-event-across-shards.md](creation-event-across-shards.md): The event `new` preceded the other events of a request across shards.
 - [cut-off-node-accepts-revoked-password.md](cut-off-node-accepts-revoked-password.md): A cut-off node accepted a revoked password for diagnosis.
 - [cut-off-node-omits-new-shard.md](cut-off-node-omits-new-shard.md): A cut-off node reported a topology without the new shards.
 - [cut-off-replica-keeps-client-cache.md](cut-off-replica-keeps-client-cache.md): A replica that was cut off left client caches stale.
@@ -241,21 +248,47 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [deleted-journal.md](deleted-journal.md): A log node acknowledged writes into deleted files.
 - [deletion-crosses-election.md](deletion-crosses-election.md): A shard's removal reported lost writes.
 - [deletions-refused-at-the-limits.md](deletions-refused-at-the-limits.md): The new limits refused deletions that free space.
+- [deliberate-bug-races.md](deliberate-bug-races.md): The runs with deliberate bugs depended on races.
 - [dictionaries-keep-deleted-values.md](dictionaries-keep-deleted-values.md): Dictionaries kept fragments of deleted values.
 - [digest-ignores-list-order.md](digest-ignores-list-order.md): The digest ignored the order of a list.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
+- [drained-node-loses-lagging-members.md](drained-node-loses-lagging-members.md): A drained log node lost its members when its disk was slow.
 - [earlier-backup-holds-new-logs.md](earlier-backup-holds-new-logs.md): The backup of an erased cluster held the logs of its successor.
 - [environment-overrides-option.md](environment-overrides-option.md): An environment variable overrode its option in `keelkv cluster`.
+- [exports-count-as-reply.md](exports-count-as-reply.md): Exported values counted toward `server.max_output_size`.
+- [full-node-discards-pop.md](full-node-discards-pop.md): A full node committed a pop and then discarded its reply.
 - [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
+- [hidden-fields-across-shards.md](hidden-fields-across-shards.md): A transaction across shards on a hash with expired fields lost its write, or kept its lock for ever.
+- [image-takes-foreign-proof.md](image-takes-foreign-proof.md): A test's machine image took another node's restart proof.
 - [init-beside-earlier-map.md](init-beside-earlier-map.md): `cluster init` created a system log that could never elect a leader.
+- [invalidations-without-lease.md](invalidations-without-lease.md): A resumed node told a deleted user the names of later keys.
 - [keyless-command-waits-during-move.md](keyless-command-waits-during-move.md): A command for the whole shard missed the slots that moved while it waited.
+- [killed-client-script.md](killed-client-script.md): `CLIENT KILL` did not stop the script of an endpoint's client.
+- [large-request-tests-hit-time-limits.md](large-request-tests-hit-time-limits.md): Two tests of large requests hit unrelated time limits.
+- [large-writes-of-several-slots.md](large-writes-of-several-slots.md): A large write with keys of several slots was lost in a resharding.
+- [late-sync-mark.md](late-sync-mark.md): A late report of a revert stopped a recovered cluster.
+- [leader-verifies-member-without-time.md](leader-verifies-member-without-time.md): A leader trusted a member that had resumed from an image without a time.
+- [live-origin-expires.md](live-origin-expires.md): Shards forgot endpoints and routers that were alive.
+- [lost-cause-with-reused-lsn.md](lost-cause-with-reused-lsn.md): After a forced recovery, a restore had writes that followed its time.
+- [migration-test-stopped-import-early.md](migration-test-stopped-import-early.md): The migration's comparison stopped the import at an unchecked checkpoint.
+- [needless-forced-recovery-advice.md](needless-forced-recovery-advice.md): `status` advised a forced recovery that was not needed.
+- [oversized-link-frames.md](oversized-link-frames.md): A script that published over 2 GiB aborted its primary.
+- [parts-escape-move-throttle.md](parts-escape-move-throttle.md): Parts of transactions escaped the throttle of a slot move.
 - [pops-on-full-log-disks.md](pops-on-full-log-disks.md): Open: pops cannot drain a queue that has filled the log disks.
+- [read-only-script-on-unvalidated-exports.md](read-only-script-on-unvalidated-exports.md): A read-only script across shards looped on half of a transaction.
+- [rebalance-waits-after-successful-handover.md](rebalance-waits-after-successful-handover.md): Each `rebalance` waited longer than the one before.
+- [reconfiguration-during-foreign-lease.md](reconfiguration-during-foreign-lease.md): A returning member caused a loop of reconfigurations, and a false quarantine.
+- [relay-test-hit-unused-node.md](relay-test-hit-unused-node.md): The test of a failing relay often failed an unused node.
 - [repair-narrows-token-scope.md](repair-narrows-token-scope.md): A repair restored a token with only some of its keys.
 - [replacement-discards-only-copy.md](replacement-discards-only-copy.md): The controller discarded the only copy of a write.
 - [request-path-errors.md](request-path-errors.md): Six bugs of the request path, among them a message from a refused transaction.
 - [resend-between-repairs-loses-token.md](resend-between-repairs-loses-token.md): A repair deleted the token of a write that it had brought back.
+- [resolved-xread-replaces-request.md](resolved-xread-replaces-request.md): A router resent an answered XREAD in place of the next request.
+- [router-changes-cluster.md](router-changes-cluster.md): A running router moved to another cluster.
+- [router-resends-crashing-request.md](router-resends-crashing-request.md): A router carried a crashing request to every node.
+- [routers-before-authentication.md](routers-before-authentication.md): `KEELKV ROUTE` and routers escaped the limits before authentication.
 - [safe-restart-discards-only-copy.md](safe-restart-discards-only-copy.md): `status` called the only holder of a write safe to restart.
 - [sanitizer-test-failures.md](sanitizer-test-failures.md): two tests failed by chance under ThreadSanitizer.
 - [disk-without-cluster-id.md](disk-without-cluster-id.md): A disk of an earlier 0.3.0 cluster joined the current one.
@@ -388,11 +421,23 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [removed-shard-discards-lost-writes.md](removed-shard-discards-lost-writes.md): A returning log node deleted the lost writes of a removed shard.
 - [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
 - [removed-shard-released-before-upload.md](removed-shard-released-before-upload.md): The backup released a removed shard's log before its upload.
+- [script-reads-in-migration.md](script-reads-in-migration.md): A script across shards that only read got `MIGRATING`.
 - [shared-authority.md](shared-authority.md): With one certificate authority, an application's certificate had peer access.
+- [slow-locks-starve-slot-move.md](slow-locks-starve-slot-move.md): Transactions with a busy home kept a slot move from freezing.
+- [slow-part-without-time-limit.md](slow-part-without-time-limit.md): A slow part of a block stopped its shard without a time limit.
+- [slow-scripts-and-overload.md](slow-scripts-and-overload.md): Slow scripts escaped the overload refusals.
 - [source-clock-offset.md](source-clock-offset.md): A live migration lost data if the source's clock had an offset.
+- [stopped-permission-check.md](stopped-permission-check.md): A script stopped inside `acl_check_cmd` gave clients each other's replies.
+- [stored-replies-exceed-memory.md](stored-replies-exceed-memory.md): Stored replies were outside the memory budget.
 - [thread-stacks-and-limits.md](thread-stacks-and-limits.md): Small stacks crashed nodes, and a limit on tasks froze them.
+- [token-pause-permission.md](token-pause-permission.md): Any user could pause the writers of any slot.
+- [token-resend-across-shards.md](token-resend-across-shards.md): The resend of a token across shards was refused, although its request had executed.
+- [unauthorized-internal-requests.md](unauthorized-internal-requests.md): A deleted user's cluster command executed, or crashed the primaries.
 - [unconfirmed-node-accepts-revoked-password.md](unconfirmed-node-accepts-revoked-password.md): Nodes that could not confirm their users accepted revoked passwords.
 - [unusable-exports.md](unusable-exports.md): An export failed on a FUSE mount, and Redis 8.10 refused another.
+- [wait-omits-undeclared-key.md](wait-omits-undeclared-key.md): `WAIT` omitted the shard of an undeclared key or a token.
+- [waits-in-shared-session.md](waits-in-shared-session.md): One client's `WAIT` stalled the other clients of its shard.
+- [witness-hides-restored-machine.md](witness-hides-restored-machine.md): A witness vouched for a log machine that was restored from an image.
 - [write-during-whole-restore.md](write-during-whole-restore.md): A write with a token during a whole restore was lost or applied twice.
 - [repair-tokens-and-keys-disagree.md](repair-tokens-and-keys-disagree.md): A restore decided on tokens and keys separately.
 - [repeated-forced-recoveries.md](repeated-forced-recoveries.md): A discarded branch with more forced recoveries overruled the current log.
@@ -495,4 +540,5 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.
 - [writes-on-full-log-disks.md](writes-on-full-log-disks.md): Writes on full log disks took the space that recovery needs.
 - [written-key-blocks-repair.md](written-key-blocks-repair.md): A repair failed on a key that clients kept writing.
+- [wrong-clock-starves-transactions.md](wrong-clock-starves-transactions.md): A wall clock that was ahead starved its node's transactions.
 - [xread-resend-skips-entries.md](xread-resend-skips-entries.md): Bug: a resent XREAD with `$` skipped entries.
