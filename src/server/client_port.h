@@ -85,6 +85,7 @@ class ClientPort final : public PortExecutor {
 
   // Returns why a load balancer should not send clients here, or an empty string.
   std::string describe_endpoint_problem() const;
+  const EndpointRetirement& get_retirement() const { return retirement_; }
   ConnectionMover& get_mover() { return mover_; }
   // Counts a new connection for this worker, and lets the node's other workers find it.
   void register_endpoint_connection(std::uint64_t id) const;
@@ -193,7 +194,7 @@ class ClientPort final : public PortExecutor {
   std::uint64_t period_start_command_count_ = 0;
   std::uint64_t commands_per_second_ = 0;
   EndpointFeeds endpoint_feeds_{*this};
-  EndpointRetirement retirement_{*this};
+  EndpointRetirement retirement_{*this, worker_.get_loop()};
   ConnectionMover mover_{*this, worker_.get_loop()};
   ConnectionMap connections_;
   RouterGuard router_guard_;

@@ -83,6 +83,9 @@ struct NodeContext {
   std::atomic<std::size_t> defragmenting_worker_count = 0;
   std::atomic<std::uint64_t> fragmented_bytes = 0;
   std::atomic<std::uint64_t> defragmented_bytes = 0;  // Defragmentation has moved this much.
+  // The cluster endpoint's ports agree through these on when to redirect. See EndpointRetirement.
+  std::atomic<int> watching_port_count = 0;
+  std::atomic<MonotonicTime> redirection_start_time = MonotonicTime::min();
   std::atomic<bool> is_exiting = false;  // Databases are then left to the operating system.
   BufferTotals buffer_totals{configuration.server.max_client_buffer_bytes};
 

@@ -35,7 +35,12 @@ void WorkerShutdown::advance_phase() {
     enter_phase(Phase::kRedirecting, now);
   // node-redis waits forever for a newly listed port that has closed. So the ports leave the site
   // views first, and then redirect the clients that still use their last slots.
-  if (has_redirectable_clients(now) && !has_lasted(ViewUsage::kDrainDuration))
+  const bool awaits_watches = std::ranges::any_of(worker_.get_ports(), [](const auto& entry) {
+    return entry.second->get_retirement().awaits_watches() &&
+           !entry.second->get_connections().empty();
+  });
+  if (awaits_watches && phase_ == Phase::kRedirecting) phase_start_time_ = now;
+  if (awaits_watches || (has_redirectable_clients(now) && !has_lasted(ViewUsage::kDrainDuration)))
     earliest_closing_time_ = now + ViewUsage::kDrainDuration;
   if (phase_ == Phase::kRedirecting && now >= earliest_closing_time_ &&
       (!has_sessions || has_lasted(redirections_.is_quiet(now) ? kMinRedirectionDuration

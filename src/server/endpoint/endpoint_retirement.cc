@@ -11,6 +11,9 @@ namespace {
 constexpr auto kRoundDelays = std::to_array<Duration>({1s, 15s});
 // A connection that has had no request for this long closes without waiting for another.
 constexpr Duration kMinIdleDuration = 200ms;
+// Each worker has reported its watches after the first. The second limits the wait for them.
+constexpr Duration kWatchPollInterval = 20ms;
+constexpr Duration kMaxWatchWaitDuration = 10s;
 
 // Prefers the node's own site. The hash gives different nodes different successors.
 std::optional<io::Endpoint> select_successor(const ClientPort& port) {
@@ -27,9 +30,17 @@ std::optional<io::Endpoint> select_successor(const ClientPort& port) {
 
 }  // namespace
 
+EndpointRetirement::EndpointRetirement(ClientPort& port, io::EventLoop& loop)
+    : port_(port), watch_timer_(loop, [this] { update(MonotonicClock::now()); }) {}
+
 void EndpointRetirement::update(MonotonicTime now) {
   const std::optional<io::Endpoint> successor =
       port_.get_topology().are_endpoints_retiring ? select_successor(port_) : std::nullopt;
+  if (successor && may_redirect() && !port_.get_successor() && !try_end_watch_wait(now))
+    return watch_timer_.start_after(kWatchPollInterval);
+  watch_timer_.cancel();
+  watch_wait_start_time_.reset();
+  report_watches(false);
   port_.set_successor(may_redirect() ? successor : std::nullopt);
   if (!successor) {
     start_time_.reset();
@@ -40,6 +51,28 @@ void EndpointRetirement::update(MonotonicTime now) {
     round_index_ = 0;
   }
   close_connections(now);
+}
+
+// A cluster client that learns of the successor between WATCH and MULTI sends its block there. It
+// may ask any worker for the topology, so all of them begin together.
+bool EndpointRetirement::try_end_watch_wait(MonotonicTime now) {
+  if (!watch_wait_start_time_) watch_wait_start_time_ = now;
+  report_watches(std::ranges::any_of(port_.get_connections(), [](const auto& entry) {
+    return !entry.second->get_info().is_routed && !entry.second->get_watches().is_empty();
+  }));
+  NodeContext& node = port_.get_node();
+  const Duration duration = now - *watch_wait_start_time_;
+  if (node.redirection_start_time.load() < *watch_wait_start_time_ &&
+      duration < (node.watching_port_count == 0 ? kWatchPollInterval : kMaxWatchWaitDuration)) {
+    return false;
+  }
+  node.redirection_start_time = now;
+  return true;
+}
+
+void EndpointRetirement::report_watches(bool has_watches) {
+  if (std::exchange(has_watches_, has_watches) != has_watches)
+    port_.get_node().watching_port_count += has_watches ? 1 : -1;
 }
 
 bool EndpointRetirement::may_redirect() const {

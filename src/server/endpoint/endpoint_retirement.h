@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "io/event_loop.h"
 
 namespace keelkv::server {
 
@@ -15,17 +16,28 @@ class ClientPort;
 // connections that remain.
 class EndpointRetirement {
  public:
-  explicit EndpointRetirement(ClientPort& port) : port_(port) {}
+  EndpointRetirement(ClientPort& port, io::EventLoop& loop);
+  EndpointRetirement(const EndpointRetirement&) = delete;
+  EndpointRetirement& operator=(const EndpointRetirement&) = delete;
+  ~EndpointRetirement() { report_watches(false); }
 
   // Call this periodically, and after a change of the topology.
   void update(MonotonicTime now);
   bool may_redirect() const;
+  // Returns whether the port will name a successor once the node's connections have no watches.
+  bool awaits_watches() const { return watch_timer_.is_running(); }
 
  private:
+  // Returns false while the successor must not be named.
+  bool try_end_watch_wait(MonotonicTime now);
+  void report_watches(bool has_watches);
   void redirect_blocked_clients() const;
   void close_connections(MonotonicTime now);
 
   ClientPort& port_;
+  io::Timer watch_timer_;
+  std::optional<MonotonicTime> watch_wait_start_time_;
+  bool has_watches_ = false;  // NodeContext::watching_port_count includes this port.
   std::optional<MonotonicTime> start_time_;
   std::size_t round_index_ = 0;
   // While a round of closing runs, this is its start.

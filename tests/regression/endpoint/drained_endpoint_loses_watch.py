@@ -20,7 +20,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "drained endpoint loses watch"
 IS_SOAK = True
 CLIENT_SOURCE = """
 const { once } = require("events");
