@@ -21,8 +21,6 @@ from regression.scenario import (
 )
 from regression.support.router_helpers import call_checked, get_endpoint
 
-IS_SOAK = True
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

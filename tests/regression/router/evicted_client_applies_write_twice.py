@@ -28,7 +28,6 @@ from regression.support.router_helpers import (
     get_endpoint,
 )
 
-IS_SOAK = True
 CLIENT_PROGRAM = """
 import redis
 try:

@@ -29,7 +29,6 @@ from regression.support.router_helpers import (
     suspend_process,
 )
 
-IS_SOAK = True
 CLIENT_COUNT = 24
 ENDPOINT_NODE = "data-b2"  # It has no copy of the shard.
 

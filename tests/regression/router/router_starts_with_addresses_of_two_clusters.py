@@ -11,7 +11,6 @@ import subprocess
 from regression.scenario import EXECUTABLE, IS_CONTROL, Cluster, Connection, poll_until, run_main
 from regression.support.router_helpers import RouterProcess, call_checked, get_endpoint
 
-IS_SOAK = True
 OPTIONS = ("--workers", "1", "--set", "log.journal_size=16MiB")
 
 

@@ -23,7 +23,6 @@ from regression.scenario import (
     wait_until,
 )
 
-IS_SOAK = True
 FORWARDER_PORT, ROUTER_ADDRESS = 6390, "127.0.0.1:6379"
 OPTIONS = ("--workers", "1", "--set", "log.journal_size=16MiB")
 DATA_NODES = ("data-a1", "data-b1", "data-c1")

@@ -13,8 +13,6 @@ from regression.support.busy_ioredis import BusyClient, has_closed_connection
 from regression.scenario import IS_CONTROL, Cluster, Connection, poll_until, run_main, wait_until
 from regression.support.router_helpers import RouterProcess, call_checked, get_endpoint
 
-IS_SOAK = True
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:
