@@ -41,7 +41,7 @@ RESP has no acknowledgement of a reply, so nothing can help a pop that has execu
 
 ## Review
 
-An independent model reviewer agrees that an executed pop cannot be helped, and that the probe cannot be the default for all clients. The entry overlooks a narrower default, which was not built:
+An independent model reviewer agrees that an executed pop cannot be helped, and that the probe cannot be the default for all clients. The entry overlooks a narrower default, which was [built later](drained-endpoint-redirects-pop.md):
 GLIDE names itself, and has already failed a call that is overdue by 0.5 s. A probe for only those pops would cause no error that the application sees. It would be one more adaptation to a library, and would not help ioredis.
 
 The 250 ms count from each arrival. Several shorter waits, or immediate refusals with the client's backoff between them, can still add up to more than GLIDE allows.

@@ -60,6 +60,7 @@ Path paths[PATHS];
 Endpoint endpoints[GENERATIONS];
 byte request_slots;      /* Bit i is the slot of request i. */
 byte request_clients;    /* Bit i is its client. */
+byte wide_requests;      /* These may use both slots, as a script can, if one shard has both. */
 byte generation;
 byte issued_count;
 byte answered;
@@ -84,6 +85,20 @@ hidden byte loop_index, request_set, outcome;
 #else
 #define ORDERED_WITH(request) SAME_SLOT(request)
 #endif
+/* The requests of the same client that `request` can affect or observe on its own shard. */
+#define CONFLICTING(request) \
+  (ORDERED_WITH(request) | \
+   (SAME_CLIENT(request) & (CONTAINS(wide_requests, request) -> ALL : wide_requests)))
+/* An endpoint marks a request if it, or an unacknowledged earlier one of its client, is wide. */
+#ifdef BUG_CARRY_ONLY_OWN_SLOT
+#define FOLLOWS_ALL_SLOTS false
+#elif defined(BUG_MARK_ONLY_WIDE_REQUEST)
+#define FOLLOWS_ALL_SLOTS CONTAINS(wide_requests, request)
+#else
+#define FOLLOWS_ALL_SLOTS \
+  ((wide_requests & SAME_CLIENT(request) & BEFORE(request + 1) & ~E.acknowledged) != 0)
+#endif
+#define FOLLOWED_REQUESTS (FOLLOWS_ALL_SLOTS -> SAME_CLIENT(request) : ORDERED_WITH(request))
 #define APPLIED (logs[0].applied | logs[1].applied)
 #define HAS_OUTCOME(endpoint, request) \
   (endpoints[endpoint].outcomes[request] != PENDING && \
@@ -205,7 +220,7 @@ inline time_out_in_endpoint() {
 #define IS_STORED(earlier) (HAS_OUTCOME(endpoint, earlier) && E.outcomes[earlier] == LOGGED)
 #endif
 #define PRECEDES(earlier) \
-  (earlier >= request || !CONTAINS(ORDERED_WITH(request), earlier) || \
+  (earlier >= request || !CONTAINS(FOLLOWED_REQUESTS, earlier) || \
    CONTAINS(E.acknowledged, earlier) || IS_STORED(earlier) || \
    CONTAINS(E.sent[shard], earlier))
 #define IS_UNANSWERED \
@@ -218,8 +233,8 @@ inline time_out_in_endpoint() {
 #endif
 /* Without moves, every endpoint has the right map. */
 #define CAN_SEND \
-  (E.streams[shard] != 0 && (MOVES > 0 || shard == SLOT_OF(request)) && IS_UNSENT && \
-   IS_PATH_HIGH_ENOUGH && PRECEDES(0) && PRECEDES(1))
+  (E.streams[shard] != 0 && (MOVES > 0 || CONTAINS(logs[shard].slots, SLOT_OF(request))) && \
+   IS_UNSENT && IS_PATH_HIGH_ENOUGH && PRECEDES(0) && PRECEDES(1))
 #ifdef BUG_REFUSE_RESEND_IN_ENDPOINT
 #define CAN_REFUSE IS_UNSENT
 #else
@@ -285,7 +300,7 @@ inline log_fence() {
 
 /* `result` is what executing the request would give. */
 inline execute_request(result, can_carry) {
-  request_set = ORDERED_WITH(request) & ~BEFORE(request + 1);
+  request_set = CONFLICTING(request) & ~BEFORE(request + 1);
   request_set = (CONTAINS(timed_out, request) -> request_set & SAME_SLOT(request) : request_set);
   assert(result == REFUSED || (APPLIED & request_set) == 0);
   outcome = result;
@@ -296,7 +311,7 @@ inline execute_request(result, can_carry) {
      L.receipts = L.receipts | BIT(request);
      L.highest_stamp = MAX(L.highest_stamp, request + 1);
 #ifndef BUG_CARRY_NO_REPLY
-     L.carried = L.carried | (can_carry -> P.unlogged & ORDERED_WITH(request) : 0)
+     L.carried = L.carried | (can_carry -> P.unlogged & FOLLOWED_REQUESTS : 0)
 #endif
   :: else -> P.unlogged = P.unlogged | BIT(request)
   fi
@@ -439,7 +454,7 @@ inline move_slot(slot) {
 #define CAN_CARRY true
 #else
 #define CAN_CARRY \
-  ((P.unlogged & ORDERED_WITH(request) & ~E.acknowledged & \
+  ((P.unlogged & FOLLOWED_REQUESTS & ~E.acknowledged & \
     (CONTAINS(L.slots, 1 - SLOT_OF(request)) -> 0 : ~SAME_SLOT(request))) == 0)
 #endif
 #ifdef BUG_ACKNOWLEDGE_WITHOUT_FENCE
@@ -455,8 +470,13 @@ active proctype run_system() {
     select(request_clients : 0 .. (CLIENTS - 1) * ALL);
     request_slots = request_slots & ~1;  /* The slots and the clients are symmetric. */
     request_clients = request_clients & ~1;
+#ifdef WIDE_REQUESTS
+    select(wide_requests : 0 .. ALL);
+    logs[0].slots = 3;
+#else
     logs[0].slots = 1;
     logs[1].slots = 2;
+#endif
     commit_log(0);
     commit_log(1)
   };

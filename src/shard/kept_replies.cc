@@ -43,24 +43,29 @@ void KeptReplies::keep_reply(const RequestIdentity& request, std::string_view re
   }
 }
 
-KeptReplies::Sequence& KeptReplies::get_bucket(ClientId client_id, Slot slot, bool spans_slots) {
+KeptReplies::Sequence& KeptReplies::get_bucket(ChainKind kind, ClientId client_id, Slot slot,
+                                               bool spans_slots) {
   constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
-  const std::uint64_t hash = ((client_id * kSlotCount) + (spans_slots ? 0 : slot)) * kGoldenRatio;
-  return buckets_[hash >> std::countl_zero(buckets_.size() - 1)];
+  const std::uint64_t hash =
+      ((client_id * kSlotCount) + (spans_slots || kind == kClientChain ? 0 : slot)) * kGoldenRatio;
+  std::vector<Sequence>& buckets = chains_[kind].buckets;
+  return buckets[hash >> std::countl_zero(buckets.size() - 1)];
 }
 
-void KeptReplies::link_new_entries() {
-  if (entries_.size() > buckets_.size()) [[unlikely]] {
-    buckets_.assign(std::max(kMinBucketCount, std::bit_ceil(entries_.size())), 0);
-    first_unlinked_sequence_ = 0;
+void KeptReplies::link_new_entries(ChainKind kind) {
+  Chains& chains = chains_[kind];
+  if (entries_.size() > chains.buckets.size()) [[unlikely]] {
+    chains.buckets.assign(std::max(kMinBucketCount, std::bit_ceil(entries_.size())), 0);
+    chains.first_unlinked_sequence = 0;
   }
-  for (Sequence sequence = std::max(first_unlinked_sequence_, first_sequence_);
+  for (Sequence sequence = std::max(chains.first_unlinked_sequence, first_sequence_);
        sequence < get_end_sequence(); ++sequence) {
     Entry& entry = get_entry(sequence);
-    entry.previous_in_bucket = std::exchange(
-        get_bucket(entry.header.client_id, entry.header.slot, entry.header.spans_slots), sequence);
+    entry.previous_in_bucket[kind] = std::exchange(
+        get_bucket(kind, entry.header.client_id, entry.header.slot, entry.header.spans_slots),
+        sequence);
   }
-  first_unlinked_sequence_ = get_end_sequence();
+  chains.first_unlinked_sequence = get_end_sequence();
 }
 
 void KeptReplies::remove_oldest(std::size_t entry_count) {
@@ -99,17 +104,26 @@ void KeptReplies::drop_acknowledged(const Acknowledgement& acknowledgement) {
 void KeptReplies::select_entries(const RequestIdentity& request,
                                  const Acknowledgement& acknowledgement) {
   selection_.clear();
+  newest_client_entry_ = nullptr;
   if (entries_.empty()) return;
-  link_new_entries();
-  Sequence sequence = get_bucket(request.client_id, request.slot, request.spans_slots);
+  const ChainKind kind = request.follows_all_slots ? kClientChain : kSlotChain;
+  link_new_entries(kind);
+  Sequence sequence = get_bucket(kind, request.client_id, request.slot, request.spans_slots);
   while (sequence >= first_sequence_) {
     Entry& entry = get_entry(sequence);
-    sequence = entry.previous_in_bucket;
+    sequence = entry.previous_in_bucket[kind];
     const ReplyHeader& header = entry.header;
-    if (!header.is_ordered_with(request) || header.stamp >= request.stamp) continue;
+    const bool is_ordered = kind == kClientChain ? header.client_id == request.client_id
+                                                 : header.is_ordered_with(request);
+    if (!is_ordered || header.stamp >= request.stamp) continue;
     // The earlier entries of a chain are then acknowledged or carried too.
-    if (header.stamp < request.client_end_stamp || header.is_carried) return;
-    if (!is_acknowledged(acknowledgement, header.stamp)) selection_.push_back(&entry);
+    if (header.stamp < request.client_end_stamp ||
+        (kind == kClientChain ? entry.ends_client_chain : header.is_carried)) {
+      return;
+    }
+    if (kind == kClientChain && newest_client_entry_ == nullptr) newest_client_entry_ = &entry;
+    if (!header.is_carried && !is_acknowledged(acknowledgement, header.stamp))
+      selection_.push_back(&entry);
   }
 }
 
@@ -134,6 +148,7 @@ void KeptReplies::carry_replies(const RequestIdentity& request,
                                 const Acknowledgement& acknowledgement, Stamp& last_stamp,
                                 std::string& output) {
   select_entries(request, acknowledgement);
+  if (newest_client_entry_ != nullptr) newest_client_entry_->ends_client_chain = true;
   const std::size_t max_size = output.size() + kMaxCarriedBytes;
   for (Entry* const entry : selection_ | std::views::reverse) {
     ReplyHeader& header = entry->header;
@@ -149,7 +164,9 @@ void KeptReplies::carry_replies(const RequestIdentity& request,
 }
 
 std::size_t KeptReplies::get_memory_bytes() const {
-  return bytes_.size() + (entries_.size() * sizeof(Entry)) + (buckets_.size() * sizeof(Sequence)) +
+  return bytes_.size() + (entries_.size() * sizeof(Entry)) +
+         ((chains_[kSlotChain].buckets.size() + chains_[kClientChain].buckets.size()) *
+          sizeof(Sequence)) +
          (evicted_stamps_.capacity() * (sizeof(ClientId) + sizeof(Stamp)));
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -36,18 +37,29 @@ class KeptReplies {
   // Entries are numbered from 1 in the order of keep_reply().
   using Sequence = std::uint64_t;
 
+  // A bucket's chain has the entries of one client and slot, or all those of one client.
+  enum ChainKind : std::uint8_t { kSlotChain, kClientChain };
+
+  struct Chains {
+    // Each chain descends, and ends below `first_sequence_`, so a removal need not unlink anything.
+    std::vector<Sequence> buckets;
+    Sequence first_unlinked_sequence = 0;
+  };
+
   struct Entry {
     ReplyHeader header;  // Its `is_carried` says whether a receipt has the reply already.
-    Sequence previous_in_bucket = 0;
+    // No earlier reply of its client, for any slot, has yet to be carried.
+    bool ends_client_chain = false;
+    std::array<Sequence, 2> previous_in_bucket{};  // The index is a ChainKind.
     std::uint64_t offset = 0;  // This counts from the first byte that was ever kept.
   };
 
   Entry& get_entry(Sequence sequence) { return entries_[sequence - first_sequence_]; }
   Sequence get_end_sequence() const { return first_sequence_ + entries_.size(); }
   // A client's requests that span slots share one chain.
-  Sequence& get_bucket(ClientId client_id, Slot slot, bool spans_slots);
+  Sequence& get_bucket(ChainKind kind, ClientId client_id, Slot slot, bool spans_slots);
   // Only a pipelined write needs the chains, so they are extended just before it.
-  void link_new_entries();
+  void link_new_entries(ChainKind kind);
   void remove_oldest(std::size_t entry_count);
   void evict_oldest();
   // Fills `selection_` with the entries that the receipt of `request` needs, the newest first.
@@ -57,13 +69,12 @@ class KeptReplies {
   FifoBuffer<std::string> bytes_;
   Sequence first_sequence_ = 1;
   std::uint64_t first_offset_ = 0;
-  // Each chain descends, and ends below `first_sequence_`, so a removal need not unlink anything.
-  std::vector<Sequence> buckets_;
-  Sequence first_unlinked_sequence_ = 0;
+  std::array<Chains, 2> chains_;  // The index is a ChainKind.
   // This has the highest stamp of each client's replies that were dropped before they were
   // acknowledged or carried.
   absl::flat_hash_map<ClientId, Stamp> evicted_stamps_;
   std::vector<Entry*> selection_;
+  Entry* newest_client_entry_ = nullptr;  // select_entries() has begun a kClientChain with this.
 };
 
 }  // namespace keelkv::shard

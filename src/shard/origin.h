@@ -60,6 +60,9 @@ struct RequestIdentity {
   bool spans_slots = false;
   // Some path may have sent the request before, also one of an earlier generation.
   bool is_resend = false;
+  // The request, or an unacknowledged earlier one of its client, may use more than its own slot.
+  // Its receipt then carries the client's replies of all slots. The log does not have this field.
+  bool follows_all_slots = false;
 };
 
 // Names the requests that an origin will never resend, because it has their replies or has given

@@ -25,6 +25,7 @@ EXPIRY = format_definitions(requests=1, moves=1, expiries=1)
 REFUSALS = format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", timeouts=1)
 TOTAL_ORDER_MOVES = format_definitions("TOTAL_ORDER", moves=2)
 FOUR_PATHS = format_definitions(requests=1, attempts=2, timeouts=1)
+WIDE_REQUESTS = format_definitions("WIDE_REQUESTS", failovers=1)
 DEFINITIONS_BY_BUG = {
     "BUG_ACCEPT_OLDER_PATH": TWO_CLIENTS,
     "BUG_ACKNOWLEDGE_PENDING_REQUEST": TWO_CLIENTS,
@@ -48,12 +49,15 @@ DEFINITIONS_BY_BUG = {
     "BUG_CARRY_REPLY_OF_MOVED_SLOT": TOTAL_ORDER_MOVES,
     "BUG_ACKNOWLEDGE_WITHOUT_FENCE": FOUR_PATHS,
     "BUG_TIME_OUT_IN_SAME_GENERATION": FOUR_PATHS,
+    "BUG_CARRY_ONLY_OWN_SLOT": WIDE_REQUESTS,
+    "BUG_MARK_ONLY_WIDE_REQUEST": WIDE_REQUESTS,
 }
 LARGE_SEARCHES = [
     format_definitions(moves=1, timeouts=1),
     format_definitions("TOTAL_ORDER", "DENIALS", moves=1, expiries=1),
     format_definitions("TOTAL_ORDER", "DENIALS", "LARGE_REPLIES", requests=3, failovers=1),
     format_definitions(requests=3, clients=2, failovers=1),
+    format_definitions("WIDE_REQUESTS", requests=3, failovers=1),
     format_definitions(requests=1, attempts=2, moves=1, expiries=1, timeouts=1),
     format_definitions(requests=1, generations=1, attempts=3, moves=2, expiries=1, timeouts=1),
     format_definitions(generations=1, attempts=3, moves=1, timeouts=1),

@@ -89,6 +89,13 @@ void EndpointClient::send_batch() {
 
 void EndpointClient::send_request(std::size_t tag_index) {
   const std::string counter_key = make_key(tag_index, counter_name_);
+  if (workload_.has_undeclared_keys && scheduler_.draw_chance(0.3)) {
+    const bool is_write = scheduler_.draw_chance(0.3);
+    return send_command({is_write ? Kind::kIncrement : Kind::kCounterRead, tag_index},
+                        {"EVAL", "return redis.call(ARGV[1], ARGV[2])", "1",
+                         make_key(scheduler_.draw_index(kTagCount), "declared"),
+                         is_write ? "INCR" : "GET", counter_key});
+  }
   const std::size_t choice = scheduler_.draw_index(100);
   if (choice < 25) return send_command({Kind::kIncrement, tag_index}, {"INCR", counter_key});
   if (choice < 29) return send_watched_read(tag_index);

@@ -28,7 +28,8 @@ struct EndpointWorkload {
   slot_check::SlotWorkload* slot_workload = nullptr;
   bool is_running = true;
   bool is_paused = false;  // Only the clients of `make_other_client` send requests meanwhile.
-  bool allows_data_loss = false;  // The values of the replies are then not checked.
+  bool has_undeclared_keys = false;  // Scripts use counters that are not in their slots.
+  bool allows_data_loss = false;     // The values of the replies are then not checked.
   // The clients of the nodes and routers with these names must get no error.
   std::set<std::string> unaffected_names;
   std::size_t client_count = 0;

@@ -47,6 +47,11 @@ TEST(RouterFaults, FailureOfTheEndpointCausesNoError) {
   expect_seeds_pass({.first = 0, .count = 3}, run_scenario<run_failures_behind_routers>);
 }
 
+TEST(RouterFaults, ScriptsWithUndeclaredKeysKeepTheirOrder) {
+  expect_seeds_pass({.first = 0, .count = 3},
+                    run_scenario<run_failures_behind_routers, kRouted, kUndeclaredKeys>);
+}
+
 TEST(RouterFaults, InterruptedRequestsAreResentExactlyOnce) {
   expect_seeds_pass({.first = 0, .count = 3}, run_scenario<run_interrupted_streams, kRouted>);
 }
@@ -73,6 +78,8 @@ constexpr DeliberateBug kBugs[] = {
     {"bug_router_keeps_generation", run_scenario<run_interrupted_streams, kRouted>},
     {"bug_router_acknowledges_pending_request", run_scenario<run_interrupted_streams, kRouted>},
     {"bug_carry_no_reply", run_scenario<run_failures_behind_routers>},
+    {"bug_carry_only_own_slot",
+     run_scenario<run_failures_behind_routers, kRouted, kUndeclaredKeys>},
     {"bug_relay_early_reply_at_once", run_scenario<run_lost_offers>},
     {"bug_forget_lost_endpoint_watch", run_scenario<run_random_faults, kDirect, kSlot>},
 };

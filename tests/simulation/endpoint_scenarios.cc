@@ -7,7 +7,8 @@ namespace keelkv::simulation {
 namespace {
 
 void enable_workload(ShardApplication& application, Workload workload) {
-  if (workload == Workload::kCounters) return application.enable_command_workload();
+  if (workload == Workload::kCounters || workload == Workload::kUndeclaredKeys)
+    return application.enable_command_workload();
   application.enable_slot_workload();
   if (workload == Workload::kTransactions) application.enable_transactions();
 }
@@ -103,15 +104,19 @@ RunResult run_failures_of_other_nodes(std::uint64_t seed, const EndpointScenario
 }
 
 RunResult run_failures_behind_routers(std::uint64_t seed, const EndpointScenario& scenario) {
-  Cluster cluster(seed, make_cluster_options(seed));
+  const bool has_undeclared_keys = scenario.workload == Workload::kUndeclaredKeys;
+  ClusterOptions cluster_options = make_cluster_options(seed);
+  if (has_undeclared_keys) cluster_options.shard_count = 1;
+  Cluster cluster(seed, cluster_options);
   Scheduler& scheduler = cluster.get_scheduler();
   ShardApplication application(cluster);
   enable_workload(application, scenario.workload);
-  application.enable_slot_moves();
+  if (!has_undeclared_keys) application.enable_slot_moves();
   application.enable_gateways().settings = {};
   EndpointOptions options{.request_timeout = 1750ms, .has_routers = true};
   if (scenario.extra_fault == ExtraFault::kFullOutcomeTables) options.max_outcome_bytes = 2 * kKiB;
   EndpointWorkload& workload = application.enable_endpoints(options);
+  workload.has_undeclared_keys = has_undeclared_keys;
   cluster.start(application);
   scheduler.run_until(1500ms);
   for (const SimulatedRouter& router : application.get_routers())

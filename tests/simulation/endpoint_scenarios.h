@@ -9,8 +9,9 @@ enum class Access : std::uint8_t { kDirect, kRouted };
 
 enum class Workload : std::uint8_t {
   kCounters,
-  kSlot,          // The clients of support/slot_check use keys of one slot at a time.
-  kTransactions,  // Their keys are in several slots.
+  kUndeclaredKeys,  // Scripts use the counters of other slots. The cluster has one shard.
+  kSlot,            // The clients of support/slot_check use keys of one slot at a time.
+  kTransactions,    // Their keys are in several slots.
 };
 
 // run_failures_behind_routers() adds the last. Only run_random_faults() adds the others, to the

@@ -3,6 +3,7 @@
 #include "commands/command_error.h"
 #include "server/endpoint/endpoint_channel.h"
 #include "server/endpoint/routed_session.h"
+#include "server/executor/parked_request.h"
 #include "server/forwarding/gateway_client.h"
 #include "server/request_scheduler.h"
 
@@ -90,6 +91,11 @@ bool ClientConnection::apply_users() {
   return user_exists && std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed);
 }
 
+std::optional<Duration> ClientConnection::find_late_pop_margin() const {
+  return get_user() != nullptr && get_user()->refuses_late_pops() ? Duration::zero()
+                                                                  : get_library().late_pop_margin;
+}
+
 void ClientConnection::refresh_input_limits() {
   const RuntimeSettings& settings = get_port_executor().get_settings();
   get_input().set_limits(
@@ -107,6 +113,7 @@ std::size_t ClientConnection::handle_input(std::string_view input) {
     return input.size();
   }
   get_port_executor().get_statistics().input_bytes += input.size();
+  last_input_time_ = get_port_executor().read_clock();
   if (phase_ != Phase::kOpen) [[unlikely]] {
     handle_final_input(input);
     return input.size();
@@ -398,7 +405,10 @@ void ClientConnection::handle_close(const Error& /*error*/) {
 }
 
 bool ClientConnection::handle_end_of_input() {
-  close_after_input();
+  // A paused input has not shown when the last byte arrived.
+  is_client_gone_ = !is_input_paused_ &&
+                    get_port_executor().read_clock() - last_input_time_ >= kMinDepartureDelay;
+  is_client_gone_&& has_parked_request(*this) ? close_after_replies() : close_after_input();
   return true;
 }
 

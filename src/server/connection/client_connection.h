@@ -117,6 +117,10 @@ class ClientConnection final : public Session, public Subscriber, private io::St
     return channel_ && channel_->has_blocking_request();
   }
   bool has_forwarded_request() const override { return !pending_requests_.is_empty(); }
+  // Returns whether the client has probably given up its requests. See kMinDepartureDelay.
+  bool is_client_gone() const { return is_client_gone_; }
+  // Returns by how much a timed pop may be overdue and still take an element, if that has a limit.
+  std::optional<Duration> find_late_pop_margin() const;
   bool is_blocked_on_primary() const { return channel_ && channel_->is_blocked(); }
   // See PublishGuard::record_failure().
   [[gnu::cold]] bool record_write_failure(const Failure& failure);
@@ -263,6 +267,8 @@ class ClientConnection final : public Session, public Subscriber, private io::St
   bool is_writing_block_ = false;   // The current EXEC has a command that may write.
   bool has_pushed_output_ = false;  // See BufferUsage.
   bool is_input_paused_ = false;
+  bool is_client_gone_ = false;
+  MonotonicTime last_input_time_;
   bool is_redirected_ = false;  // The port's successor takes the requests from here on.
   Slot last_slot_ = 0;
   std::size_t socket_queued_bytes_ = 0;  // Each release of replies updates this.

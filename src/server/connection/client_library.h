@@ -1,9 +1,12 @@
 // This file has every way in which the server adapts to a client library. Each is explained in
-// docs/developers/pubsub.md or docs/developers/shard-addresses.md.
+// docs/developers: in pubsub.md, shard-addresses.md or blocking-commands.md.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
+
+#include "base/clock.h"
 
 namespace keelkv::server {
 
@@ -19,6 +22,8 @@ struct ClientLibrary {
   // It subscribes to a shard channel on the new gateway only after a disconnection, and keeps its
   // subscriptions on each port that is listed.
   bool needs_closed_shard_subscriber = false;
+  // It fails a blocking call this long after its timeout, and discards a later element.
+  std::optional<Duration> late_pop_margin = {};
 };
 
 inline constexpr std::array kClientLibraries{
@@ -27,7 +32,8 @@ inline constexpr std::array kClientLibraries{
     ClientLibrary{.name_prefix = "node-redis",
                   .routes_resend_by_key = true,
                   .needs_current_slot_owners = true},
-    ClientLibrary{.name_prefix = "Glide", .needs_ended_subscriptions = true},
+    ClientLibrary{
+        .name_prefix = "Glide", .needs_ended_subscriptions = true, .late_pop_margin = 500ms},
     ClientLibrary{.name_prefix = "ioredis", .needs_closed_shard_subscriber = true},
 };
 

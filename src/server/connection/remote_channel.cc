@@ -80,8 +80,9 @@ commands::Arguments RemoteChannel::record_watch(commands::Arguments arguments) {
   return arguments.subspan(1 + key_count);
 }
 
-void RemoteChannel::start_blocking_timeout() {
-  timeout_start_time_ = blocking_start_time_ = client_.get_port_executor().read_clock();
+void RemoteChannel::start_blocking_timeout(Duration elapsed_time) {
+  timeout_start_time_ = blocking_start_time_ =
+      client_.get_port_executor().read_clock() - elapsed_time;
 }
 
 Duration RemoteChannel::get_blocking_duration() const {
@@ -96,8 +97,11 @@ std::optional<std::string> RemoteChannel::deduct_elapsed_time(std::string_view c
       client_.get_port_executor().read_clock() - timeout_start_time_);
   const commands::CommandTable& table = client_.get_command_table();
   std::optional<std::string> command;
-  if (client_.get_user() != nullptr && client_.get_user()->refuses_late_pops())
-    command = make_probe_if_overdue(table, command_bytes, elapsed_time);
+  if (const std::optional<Duration> margin = client_.find_late_pop_margin()) {
+    command = make_probe_if_overdue(
+        table, command_bytes,
+        std::chrono::floor<std::chrono::milliseconds>(elapsed_time - *margin));
+  }
   is_probe = command.has_value();
   if (!command) command = reduce_blocking_timeout(table, command_bytes, elapsed_time, now_ms);
   if (command) timeout_start_time_ += elapsed_time;

@@ -112,8 +112,8 @@ class RemoteChannel : public ShardChannel {
   // it omits.
   commands::Arguments record_watch(commands::Arguments arguments);
 
-  // The oldest blocking command starts to use its timeout.
-  void start_blocking_timeout();
+  // The oldest blocking command starts to use its timeout, of which `elapsed_time` has passed.
+  void start_blocking_timeout(Duration elapsed_time = {});
   // Returns the bytes with which that command keeps its deadline, unless they are `command_bytes`.
   // Sets `is_probe` if they are those of make_probe_if_overdue().
   std::optional<std::string> deduct_elapsed_time(std::string_view command_bytes, bool& is_probe,

@@ -4,6 +4,7 @@
 #include "server/connection/client_connection.h"
 #include "server/endpoint/endpoint_channel.h"
 #include "server/endpoint/routed_session.h"
+#include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/gateway_client.h"
 
 namespace keelkv::server {
@@ -408,7 +409,9 @@ Failure ClientConnection::make_successor_redirection() {
 }
 
 void ClientConnection::redirect_blocked_request() {
-  if (!get_info().is_routed) unblock(make_successor_redirection());
+  if (get_info().is_routed) return;
+  unblock(endpoint_channel_->has_long_timed_pop() ? make_rejection(kInterruptedPopError)
+                                                  : make_successor_redirection());
 }
 
 void ClientConnection::unblock(std::optional<Failure> failure) {

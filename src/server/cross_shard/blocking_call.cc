@@ -97,7 +97,7 @@ void BlockingCall::start() {
   for (const std::uint32_t index : key_indexes_) slots.push_back(get_key_slot(arguments_[index]));
   std::ranges::sort(slots);
   slots.erase(std::ranges::unique(slots).begin(), slots.end());
-  may_skip_entries_ = context_.is_router_resend;
+  may_skip_entries_ = context_.is_router_resend || client_.elapsed_time > 0s;
   search_receipt(slots, spec_.may_write(), [this] {
     has_valid_arguments_ = parse_arguments();
     if (!has_valid_arguments_) return start_transaction(std::nullopt, /*is_final=*/true);
@@ -117,7 +117,8 @@ bool BlockingCall::must_abandon() const {
 
 // A client with its own deadline discards an element that is popped after it.
 bool BlockingCall::is_overdue() const {
-  return client_.refuses_late_pops && read_clock() - kMaxRedirectedPopDelay > deadline_ &&
+  return client_.late_pop_margin &&
+         read_clock() - std::max(*client_.late_pop_margin, kMaxRedirectedPopDelay) > deadline_ &&
          is_timed_pop(spec_, make_views(arguments_));
 }
 

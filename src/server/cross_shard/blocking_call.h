@@ -19,7 +19,8 @@ class BlockingCall final : public ChannelCall {
     std::function<void(bool is_blocked, std::string_view resolved_request)> set_blocked;
     // The call has ended without an effect, and the connection closes without its reply.
     std::function<void()> abandon;
-    bool refuses_late_pops = false;
+    std::optional<Duration> late_pop_margin;  // See ClientConnection::find_late_pop_margin().
+    Duration elapsed_time{};                  // The command has waited this long in a router.
   };
 
   // Returns whether the call suits a command outside a block and without a token.
@@ -70,7 +71,7 @@ class BlockingCall final : public ChannelCall {
   std::vector<std::string> arguments_;
   commands::KeyIndexes key_indexes_;  // These are the keys from which the command can take.
   std::string group_;
-  const MonotonicTime start_time_ = read_clock();
+  const MonotonicTime start_time_ = read_clock() - client_.elapsed_time;
   MonotonicTime deadline_ = start_time_;
   Phase phase_ = Phase::kStarting;
   int repeated_probe_count_ = 0;  // This many transactions have exceeded the limit of exports.

@@ -596,6 +596,14 @@ void TransactionCall::update_undeclared_keys(const ExecuteResult& result) {
                 [&](const std::string& key) { return unused_keys.contains(key); });
   if (!unused_keys.empty()) undeclared_round_count_ = 0;
   const std::vector<std::string>& keys = result.keys;
+  if (std::ranges::any_of(keys, [this](const std::string& key) {
+        return request_.overtaken_slots.contains(get_key_slot(key));
+      })) {
+    attempt_.failure = make_unavailability(
+        "A later request of the pipeline has used the slot of an undeclared key of this script; "
+        "nothing was executed");
+    return;
+  }
   if (request_.record_write) {
     for (const std::string& key : keys) request_.record_write(get_key_slot(key));
   }

@@ -138,6 +138,20 @@ bool SpanningScripts::contains_command(const commands::CommandTable& table, cons
          contains_command(table, *command->spec, command->arguments);
 }
 
+bool may_use_other_slots(const commands::CommandTable& table, const CommandSpec& spec,
+                         Arguments arguments) {
+  const auto leaves_slot = [](const CommandSpec* command) {
+    return command != nullptr && command->handler != nullptr &&
+           (!command->has_keys() || runs_script(*command) ||
+            command->has_flag(commands::kNoFork | commands::kReadsByPattern));
+  };
+  if (!spec.has_flag(kHasToken)) [[likely]] {
+    return leaves_slot(&spec);
+  }
+  const std::optional<TokenCommand> command = parse_token_command(table, arguments);
+  return !command || leaves_slot(command->spec);
+}
+
 bool has_keys_outside_token_slot(const commands::CommandTable& table, Arguments arguments) {
   const std::optional<TokenCommand> command = parse_token_command(table, arguments);
   if (!command || command->spec == nullptr) return false;

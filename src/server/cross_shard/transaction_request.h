@@ -72,6 +72,8 @@ struct TransactionRequest {
   // This is the home of a request without keys. It is the slot of its ordinary execution.
   Slot default_slot = 0;
   std::vector<std::string> watched_keys;
+  // Later requests of the connection may have used these slots, so no undeclared key may.
+  absl::flat_hash_set<Slot> overtaken_slots;
   BlockingTry blocking;
   // Unless this is empty, it gets the slot of each undeclared key that the request may write.
   std::function<void(Slot)> record_write;
@@ -96,6 +98,10 @@ class SpanningScripts {
  private:
   absl::flat_hash_set<std::size_t> hashes_;
 };
+
+// Returns whether the command, or the one that it wraps, may use slots that its keys do not name.
+bool may_use_other_slots(const commands::CommandTable& table, const commands::CommandSpec& spec,
+                         commands::Arguments arguments);
 
 // Returns whether the IDEMPOTENT request `arguments` wraps a valid command with such keys.
 bool has_keys_outside_token_slot(const commands::CommandTable& table,

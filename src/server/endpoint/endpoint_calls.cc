@@ -6,6 +6,7 @@
 #include "server/cross_shard/front_state.h"
 #include "server/cross_shard/transaction_call.h"
 #include "server/endpoint/endpoint_channel.h"
+#include "server/forwarding/blocking_timeout.h"
 #include "server/forwarding/unresolved_read.h"
 
 namespace keelkv::server {
@@ -72,16 +73,6 @@ bool EndpointChannel::runs_spanning_script(const ClientRequest& request) const {
 
 // --- Starting ---
 
-bool EndpointChannel::may_start_writing_call(shard::Stamp stamp) {
-  if (!routing_->unstored_replies.delays_write({stamp}, has_total_order_,
-                                               streams_.get_route_change_count()) ||
-      reach_injection_point("bug_send_behind_unstored_reply")) {
-    return true;
-  }
-  request_acknowledgement();
-  return false;
-}
-
 // A resend of a request with one slot would not look for its receipt under the ID of a call.
 std::vector<Slot> EndpointChannel::list_ordered_slots(const TransactionRequest& transaction) const {
   if (has_total_order_ || is_watching() || is_current_request_resent() ||
@@ -101,7 +92,8 @@ bool EndpointChannel::may_join_calls(Slot slot) const {
 
 bool EndpointChannel::may_add_call(std::span<const Slot> ordered_slots) const {
   if (requests_.empty()) return true;
-  if (ordered_slots.empty() || details_.size() >= call_limit_ ||
+  if (ordered_slots.empty() || wide_stamp_ >= requests_[0].stamp ||
+      details_.size() >= call_limit_ ||
       call_bytes_ + held_reply_bytes_ + large_reply_bytes_ >= kReplyWindowBytes ||
       !std::ranges::all_of(ordered_slots, [this](Slot slot) { return may_join_calls(slot); })) {
     return false;
@@ -119,7 +111,7 @@ EndpointChannel::Request* EndpointChannel::try_add_call(Slot slot, std::uint32_t
                                                         std::vector<Slot> ordered_slots) {
   if (!may_add_call(ordered_slots) ||
       (routing_ && (command_flags & kWriteFlags) != 0 &&
-       !may_start_writing_call(routing_->source.get_request_identity().stamp))) {
+       await_unstored_replies(routing_->source.get_request_identity().stamp))) {
     return nullptr;
   }
   if (!is_watching()) drop_sent_watch();
@@ -207,19 +199,19 @@ Dispatch EndpointChannel::submit_blocking_call(const ClientRequest& client_reque
   const CommandSpec& spec = *client_request.spec;
   if (try_add_call(*client_request.slot, spec.flags, {}) == nullptr)
     return client_.postpone_request();
-  start_blocking_timeout();
-  start_blocking_call(spec, client_request.arguments, client_request.bytes.size());
+  const Duration router_wait = measure_router_wait(requests_[0]);
+  start_blocking_timeout(router_wait);
+  start_blocking_call(spec, client_request.arguments, client_request.bytes.size(), router_wait);
   return Dispatch::kForwarded;
 }
 
 void EndpointChannel::start_blocking_call(const CommandSpec& spec, commands::Arguments arguments,
-                                          std::size_t request_bytes) {
+                                          std::size_t request_bytes, Duration elapsed_time) {
   for (const std::uint32_t index : get_key_indexes(spec, arguments)) {
     if (spec.may_write()) replica_waiter_.record_write(get_key_slot(arguments[index]));
   }
-  blocking_ = {.exists = spec.has_flag(commands::kBlocking)};
-  const bool refuses_late_pops =
-      client_.get_user() != nullptr && client_.get_user()->refuses_late_pops();
+  blocking_ = {.exists = spec.has_flag(commands::kBlocking),
+               .is_timed_pop = is_timed_pop(spec, arguments)};
   const auto set_blocked = [this](bool is_blocked, std::string_view resolved_request) {
     if (routing_) routing_->source.handle_blocking(resolved_request);
     blocking_.is_blocked = is_blocked;
@@ -229,13 +221,13 @@ void EndpointChannel::start_blocking_call(const CommandSpec& spec, commands::Arg
     blocking_.is_blocked = blocking_.is_abandoned = true;
     wake();
   };
-  start_call(
-      0,
-      std::make_unique<BlockingCall>(make_call_context(0, /*uses_watches=*/false),
-                                     BlockingCall::Client{[this] { return client_.is_closing(); },
-                                                          set_blocked, abandon, refuses_late_pops},
-                                     spec, arguments),
-      request_bytes);
+  start_call(0,
+             std::make_unique<BlockingCall>(
+                 make_call_context(0, /*uses_watches=*/false),
+                 BlockingCall::Client{[this] { return client_.is_closing(); }, set_blocked, abandon,
+                                      client_.find_late_pop_margin(), elapsed_time},
+                 spec, arguments),
+             request_bytes);
 }
 
 Dispatch EndpointChannel::submit_block_call(Slot slot) {
@@ -297,9 +289,9 @@ void EndpointChannel::continue_returned_request() {
     if (watched_streams_ && watched_streams_->has_active_stream(*stream))
       watched_streams_->record_loss();
   }
-  if (routing_ && request.may_write && !may_start_writing_call(request.stamp)) return;
+  if (routing_ && request.may_write && await_unstored_replies(request.stamp)) return;
   // The shard has looked for its receipt, so no earlier send can execute.
-  request.attempt = 0;
+  const std::uint64_t returned_attempt = std::exchange(request.attempt, 0);
   if (blocking_.exists && !prepare_blocking_request(request)) return;
   if (blocking_.only_seeks_receipt) return abandon_blocking_request();
   if (request.is_watch) {
@@ -312,6 +304,14 @@ void EndpointChannel::continue_returned_request() {
     return continue_returned_blocking_command(transaction);
   if ((request.flags & kHasSeveralSlots) == 0)
     streams_.get_front().scripts.add_scripts(transaction);
+  // Only the returning shard has dropped the later requests.
+  for (std::size_t index = 1; !has_total_order_ && index < requests_.size(); ++index) {
+    if (const Request& later = requests_[index]; later.attempt != 0 &&
+                                                 later.attempt != returned_attempt &&
+                                                 (later.may_write || request.may_write)) {
+      transaction.overtaken_slots.insert(later.slot);
+    }
+  }
   const bool has_watch = transaction.is_block && request.is_during_watch;
   start_transaction(0, std::move(transaction), [has_watch] { return has_watch; });
 }

@@ -111,6 +111,26 @@ void EndpointChannel::request_acknowledgement() {
   routing_->source.request_acknowledgement();
 }
 
+bool EndpointChannel::await_unstored_replies(shard::Stamp stamp) {
+  if (!routing_->unstored_replies.delays_write({stamp}, has_total_order_,
+                                               streams_.get_route_change_count()) ||
+      reach_injection_point("bug_send_behind_unstored_reply")) {
+    return false;
+  }
+  request_acknowledgement();
+  return true;
+}
+
+bool EndpointChannel::has_effect_without_receipt(const CommandSpec& spec) const {
+  constexpr std::uint32_t kEffectFlags = commands::kPublishes | commands::kAdmin;
+  if (const CommandQueue* const queue = client_.find_command_queue())
+    return spec.has_flag(kExecutesQueue) && (queue->flags & kEffectFlags) != 0 &&
+           !keeps_order(spec);
+  // SCRIPT LOAD is the only write without keys whose parts have no receipts.
+  return spec.handler == nullptr ? spec.has_flag(kEffectFlags)
+                                 : !spec.has_keys() && spec.may_write();
+}
+
 void EndpointChannel::record_own_reply() {
   if (!routing_) return;
   routing_->unstored_replies.add_reply(
@@ -130,10 +150,15 @@ bool EndpointChannel::has_exempt_request() const {
 // --- Taking requests ---
 
 bool EndpointChannel::must_wait(const ClientRequest& request) {
-  if (routing_ && routing_->unstored_replies.get_count() > 2 * kMaxForwardedRequestCount)
-      [[unlikely]] {
-    request_acknowledgement();
-    return true;
+  if (routing_ && routing_->unstored_replies.get_count() > 0) {
+    if (routing_->unstored_replies.get_count() > 2 * kMaxForwardedRequestCount) [[unlikely]] {
+      request_acknowledgement();
+      return true;
+    }
+    if (has_effect_without_receipt(*request.spec) &&
+        await_unstored_replies(routing_->source.get_request_identity().stamp)) [[unlikely]] {
+      return true;
+    }
   }
   if (!keeps_order(*request.spec)) [[unlikely]] {
     // The command may be AUTH or HELLO. Waiting keeps the context of the unanswered requests.
@@ -156,6 +181,11 @@ bool EndpointChannel::is_waiting_for_link() const {
 
 bool EndpointChannel::accepts_request(const CommandSpec& spec) {
   return is_forwarded(spec) || (spec.has_flag(kExecutesQueue) && accepts_block());
+}
+
+inline bool EndpointChannel::is_wide(const CommandSpec& spec, commands::Arguments arguments) const {
+  return !has_total_order_ &&
+         cross_shard::may_use_other_slots(client_.get_command_table(), spec, arguments);
 }
 
 // Not even reads on different shards would take effect in order.
@@ -199,8 +229,11 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
                ? submit_blocking_call(client_request)
                : submit_command_call(client_request);
   }
-  Request* const request = try_add_client_request(
-      slot, spec.flags, {.is_exclusive = blocks, .has_several_slots = has_several_slots});
+  Request* const request =
+      try_add_client_request(slot, spec.flags,
+                             {.is_exclusive = blocks,
+                              .has_several_slots = has_several_slots,
+                              .is_wide = is_wide(spec, client_request.arguments)});
   if (request == nullptr) [[unlikely]] {
     return client_request.slot && may_batch_read(client_request)
                ? submit_batchable_read(client_request)
@@ -215,10 +248,13 @@ Dispatch EndpointChannel::submit_request(const ClientRequest& client_request) {
     request->has_tracked_script = is_tracked_script(spec);
   }
   if (blocks) [[unlikely]] {
+    const Duration router_wait = measure_router_wait(*request);
     blocking_ = {
         .exists = true,
-        .has_unresolved_id = UnresolvedRead::has_unresolved_id(spec, client_request.arguments)};
-    start_blocking_timeout();
+        .is_timed_pop = is_timed_pop(spec, client_request.arguments),
+        .has_unresolved_id = UnresolvedRead::has_unresolved_id(spec, client_request.arguments),
+        .has_waited_in_router = request->is_router_resend || router_wait > 0s};
+    start_blocking_timeout(router_wait);
   }
   if (is_watch) [[unlikely]] {
     request->is_watch = true;
@@ -264,8 +300,11 @@ Dispatch EndpointChannel::submit_block() {
     return streams_.has_version_5() ? submit_block_call(slot) : refuse_call(queue.flags);
   Dispatch dispatch = Dispatch::kRefused;
   if (!is_split || check_block(queue)) {
-    Request* const request =
-        try_add_client_request(slot, queue.flags, {.has_several_slots = has_several_slots});
+    const bool has_wide_command = std::ranges::any_of(queue.commands, [this](const auto& command) {
+      return is_wide(*command.spec, command.arguments.get());
+    });
+    Request* const request = try_add_client_request(
+        slot, queue.flags, {.has_several_slots = has_several_slots, .is_wide = has_wide_command});
     if (request == nullptr) return client_.postpone_request();
     request->has_tracked_script = has_tracked_script(queue);
     encode_block(queue, request_bytes_.get_tail());
@@ -293,7 +332,13 @@ void EndpointChannel::submit_internal_request(Slot slot, std::string_view bytes,
       ordering.is_exclusive || (ordering.has_several_slots && !has_total_order_);
   if (is_exclusive ? !requests_.empty() : !ordering.is_batchable && !may_join_requests(slot))
     return nullptr;
+  if (ordering.is_wide && call_bytes_ > 0) return nullptr;
   Request& request = add_request(slot, (command_flags & kWriteFlags) != 0);
+  if (ordering.is_wide) wide_stamp_ = request.stamp;
+  if (wide_stamp_ >= get_client_end_stamp(request) && wide_stamp_ != 0 &&
+      !reach_injection_point("bug_carry_only_own_slot")) {
+    request.flags |= kFollowsAllSlots;
+  }
   request.is_exclusive = is_exclusive;
   if ((requests_[0].flags & kIsSingleRead) != 0) request.flags |= kFollowsSingleRead;
   if (has_total_order_) request.flags |= kHasTotalOrder;
@@ -493,8 +538,7 @@ void EndpointChannel::send_requests() {
   return request.stream->find_stream()->send_request(
       make_tag(sequence), client_id_,
       {.stamp = request.stamp,
-       .client_end_stamp = routing_ ? std::min(routing_->acknowledged_stamp + 1, request.stamp)
-                                    : requests_[0].stamp,
+       .client_end_stamp = get_client_end_stamp(request),
        .context_index = context_index_,
        .slot = request.slot,
        .flags = request.flags},
@@ -557,7 +601,8 @@ UnstoredReplies::Entry EndpointChannel::describe_reply(const Request& request,
                                                        std::uint64_t attempt) const {
   const bool is_for_all_slots =
       ((request.flags & kHasSeveralSlots) != 0 && !has_total_order_) || request.is_internal;
-  return {request.stamp, attempt, is_for_all_slots ? std::nullopt : std::optional(request.slot)};
+  return {request.stamp, attempt, is_for_all_slots ? std::nullopt : std::optional(request.slot),
+          (request.flags & kFollowsAllSlots) != 0};
 }
 
 // A reply that has waited for its turn behind that of another stream holds its stream's credit.
@@ -588,6 +633,9 @@ void EndpointChannel::continue_first_request() {
   }
   if (blocking_.exists) [[unlikely]] {
     continue_blocking_request();
+  } else if (client_.is_client_gone() && !std::exchange(has_reported_departure_, true) &&
+             request.state == State::kSent && partial_sequence_ == kNoSequence) [[unlikely]] {
+    request.stream->find_stream()->report_departure(get_client_key());
   }
 }
 
@@ -637,12 +685,18 @@ void EndpointChannel::drop_sent_watch() {
 
 // --- Blocking commands ---
 
+Duration EndpointChannel::measure_router_wait(const Request& request) const {
+  if (!routing_ || request.stamp != routing_->resumed_stamp) return {};
+  const Duration duration = client_.get_port_executor().read_clock() - routing_->resumed_start_time;
+  return request.is_router_resend || duration >= kMaxUnresolvedDelay ? duration : Duration();
+}
+
 bool EndpointChannel::prepare_blocking_request(const Request& request) {
   const bool is_late = unsent_sequence_ != kNoSequence && streams_.get_route_change_count() > 0 &&
                        get_blocking_duration() >= kMaxUnresolvedDelay;
   blocking_.may_skip_entries |=
-      blocking_.has_unresolved_id && (is_late || request.is_router_resend);
-  if (unsent_sequence_ == kNoSequence) return true;  // It has not waited.
+      blocking_.has_unresolved_id && (is_late || blocking_.has_waited_in_router);
+  if (unsent_sequence_ == kNoSequence && !blocking_.has_waited_in_router) return true;
   if (blocking_.is_abandoned) return false;
   // An element popped for a client that has left would be lost, but an earlier send may have one.
   if (request.may_write && client_.is_closing()) {
@@ -659,6 +713,10 @@ bool EndpointChannel::prepare_blocking_request(const Request& request) {
     }
   }
   return true;
+}
+
+bool EndpointChannel::has_long_timed_pop() const {
+  return blocking_.is_timed_pop && get_blocking_duration() >= kMaxRedirectedPopDelay;
 }
 
 void EndpointChannel::abandon_blocking_request() {

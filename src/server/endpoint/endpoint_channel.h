@@ -68,6 +68,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   std::uint64_t get_writer_id() const { return make_writer_id(get_origin().id, client_id_); }
   // The connection itself has refused its current request, or answered it from internal ones.
   void record_own_reply();
+  // Returns whether the blocking command must not get MOVED. See kMaxRedirectedPopDelay.
+  bool has_long_timed_pop() const;
   ReplicaWaiter& get_replica_waiter() { return replica_waiter_; }
 
   // --- For commands that cover the cluster ---
@@ -93,6 +95,11 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // The router has waited this long for the next reply. Its timeout must not come first.
   void set_used_timeout(Duration duration) {
     routing_->used_timeout = std::clamp<Duration>(duration, 0s, 1h);
+  }
+  // The request `stamp` has been the router's oldest since `time`, from which its deadline counts.
+  void set_waiting_start_time(shard::Stamp stamp, MonotonicTime time) {
+    routing_->resumed_stamp = stamp;
+    routing_->resumed_start_time = time;
   }
   // See ShardStream::suspect_node().
   void suspect_node(const std::string& node_name) const { streams_.suspect_node(node_name); }
@@ -169,6 +176,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     bool awaits_acknowledgement : 1 = false;
     bool ends_batch : 1 = false;  // It was the last request of a turn.
     bool has_details : 1 = false;
+    bool has_unlogged_messages : 1 = false;  // A router's request has published without a record.
     bool is_batchable : 1 = false;  // It is a read that waits for the replies of other shards.
   };
 
@@ -176,6 +184,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     bool is_exclusive = false;
     bool has_several_slots = false;
     bool is_batchable = false;
+    bool is_wide = false;  // It may use slots that its keys do not name, as a script can.
   };
 
   // Holds what few requests need.
@@ -196,10 +205,12 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   // Describes a blocking command, which is the only unanswered request.
   struct Blocking {
     bool exists = false;
+    bool is_timed_pop = false;
     bool has_unresolved_id = false;  // It is an XREAD whose `$` no primary has resolved.
     bool may_skip_entries = false;   // A failure has delayed that resolution.
-    bool is_probe = false;           // See deduct_elapsed_time().
-    bool is_blocked = false;         // This stays set when the stream ends.
+    bool has_waited_in_router = false;
+    bool is_probe = false;    // See deduct_elapsed_time().
+    bool is_blocked = false;  // This stays set when the stream ends.
     bool is_blocked_on_stream = false;
     bool is_abandoned = false;
     bool only_seeks_receipt = false;  // Its client is leaving, so its bytes have been replaced.
@@ -222,6 +233,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
     shard::Stamp acknowledged_stamp = 0;
     shard::Stamp answered_stamp = 0;  // This is from the last reply in the output.
     Duration used_timeout{};
+    shard::Stamp resumed_stamp = 0;  // See set_waiting_start_time().
+    MonotonicTime resumed_start_time = {};
     bool awaits_acknowledgement = false;
     UnstoredReplies unstored_replies = {};
   };
@@ -238,6 +251,11 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   std::string_view get_request_bytes(const Request& request) const {
     return {request_bytes_.data() + (request.offset - requests_[0].offset), request.byte_count};
   }
+  // See shard::RequestIdentity::client_end_stamp.
+  shard::Stamp get_client_end_stamp(const Request& request) const {
+    return routing_ ? std::min(routing_->acknowledged_stamp + 1, request.stamp)
+                    : requests_[0].stamp;
+  }
   Origin& get_origin() const { return routing_ ? *routing_->origin : *streams_.get_origin(); }
 
   // --- endpoint_channel.cc ---
@@ -246,6 +264,8 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   Dispatch submit_batchable_read(const ClientRequest& request);
   // Lets the relay answer `request`, which is a single read, if the connection can profit.
   void allow_local_read(Request& request, std::string_view bytes) const;
+  // See Ordering::is_wide. A total order needs no such mark.
+  bool is_wide(const commands::CommandSpec& spec, commands::Arguments arguments) const;
   // Returns whether the endpoint's order lets a request join the unanswered ones.
   bool may_join_requests(Slot slot) const;
   // The first returns null if the request must wait in the input. Otherwise the caller of either
@@ -272,10 +292,17 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void continue_first_request();
   void return_credit();
   void request_acknowledgement();
+  // Returns true after asking for it, if the router has yet to acknowledge a reply without a record
+  // that precedes `stamp`. It precedes each effect that has no receipt to carry such replies.
+  bool await_unstored_replies(shard::Stamp stamp);
+  // Returns whether the command changes something that other clients see, and has no receipt.
+  bool has_effect_without_receipt(const commands::CommandSpec& spec) const;
   UnstoredReplies::Entry describe_reply(const Request& request, std::uint64_t attempt) const;
   bool is_watching() const;
   void prepare_watch(Request& request, SequenceNumber sequence, ShardStream& stream);
   void drop_sent_watch();
+  // Returns for how long `request` has waited before it reached this endpoint.
+  Duration measure_router_wait(const Request& request) const;
   void replace_blocking_request(std::string_view bytes);
   void abandon_blocking_request();
   void continue_blocking_request();
@@ -298,14 +325,12 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   std::vector<Slot> list_ordered_slots(const cross_shard::TransactionRequest& transaction) const;
   bool may_add_call(std::span<const Slot> ordered_slots) const;
   bool may_join_calls(Slot slot) const;
-  // Returns false if a write must wait for the router, whose replies its receipt cannot carry.
-  bool may_start_writing_call(shard::Stamp stamp);
   ChannelCall::Context make_call_context(std::size_t index, bool uses_watches);
   void start_call(std::size_t index, std::unique_ptr<ChannelCall> call, std::size_t request_bytes);
   void start_transaction(std::size_t index, cross_shard::TransactionRequest transaction,
                          std::function<bool()> has_lost_watch = nullptr);
   void start_blocking_call(const commands::CommandSpec& spec, commands::Arguments arguments,
-                           std::size_t request_bytes);
+                           std::size_t request_bytes, Duration elapsed_time = {});
   void handle_returned_request(std::size_t index);
   void continue_returned_request();
   void continue_returned_blocking_command(const cross_shard::TransactionRequest& transaction);
@@ -355,6 +380,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   SequenceNumber pipelined_sequence_ = 0;         // It follows the last pipelined request, or is 0.
   shard::ClientId client_id_ = 0;
   std::uint64_t context_version_ = 0;  // It is 0 until the first request.
+  shard::Stamp wide_stamp_ = 0;        // This is from the last request with Ordering::is_wide.
   Duration progress_time_{};           // This is the last sign of life of the oldest request.
   ContextIndex context_index_ = 0;
   ChannelIndex index_ = 0;
@@ -363,6 +389,7 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   bool is_output_full_ = false;
   bool has_delayed_output_ = false;  // The connection has not been woken for a reply.
   bool has_watch_of_several_slots_ = false;
+  bool has_reported_departure_ = false;
   std::optional<Slot> watched_slot_;  // It is outdated if the connection has no watches.
   Blocking blocking_;
   std::unique_ptr<Routing> routing_;

@@ -98,9 +98,11 @@ bool EndpointChannel::handle_unusual_reply(ShardStream& stream, std::size_t inde
     details.reply.append(std::exchange(bytes, {}));
   }
   // The endpoint that a router has left may have published them already.
-  if (reply.messages != nullptr && (reply.has_record || !request.is_router_resend))
+  if (reply.messages != nullptr && (reply.has_record || !request.is_router_resend)) {
     get_details(index).messages = std::move(*reply.messages);
-  if (index == 0 && !request.is_internal) {
+    request.has_unlogged_messages = routing_ && !reply.has_record;
+  }
+  if (index == 0 && !request.is_internal && !request.has_unlogged_messages) {
     answer_first_request(bytes);
     release_held_replies(/*may_run_callbacks=*/false);
   } else {
@@ -292,6 +294,10 @@ void EndpointChannel::release_held_replies(bool may_run_callbacks) {
   while (!requests_.empty() && requests_[0].state == State::kAnswered) {
     const Request& request = requests_[0];
     if (request.is_internal && !may_run_callbacks) return wake();
+    if (request.has_unlogged_messages && await_unstored_replies(request.stamp)) [[unlikely]] {
+      // The earlier replies must reach the router.
+      return may_run_callbacks ? void() : wake();
+    }
     held_reply_bytes_ -= request.reply_bytes;
     answer_first_request({held_replies_.data() + request.reply_offset, request.reply_bytes});
   }

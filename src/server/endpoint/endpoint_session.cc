@@ -6,6 +6,7 @@
 #include "server/connection/remote_channel.h"
 #include "server/cross_shard/home_messages.h"
 #include "server/endpoint/endpoint_executor.h"
+#include "server/executor/parked_request.h"
 
 namespace keelkv::server {
 namespace {
@@ -23,7 +24,8 @@ shard::RequestIdentity get_identity(const RelayedRequest& request) {
           .client_end_stamp = request.client_end_stamp,
           .slot = request.slot,
           .spans_slots = (request.flags & (kHasSeveralSlots | kHasTotalOrder)) != 0,
-          .is_resend = (request.flags & (kIsResend | kIsInternalRead)) == kIsResend};
+          .is_resend = (request.flags & (kIsResend | kIsInternalRead)) == kIsResend,
+          .follows_all_slots = (request.flags & kFollowsAllSlots) != 0};
 }
 
 // `queue` is null unless the request is a block.
@@ -637,6 +639,11 @@ void EndpointSession::divert_request(const ClientRequest& request) {
     }
   }
   EndpointSession& session = *client.session;
+  if (relayed.details && relayed.details->has_closed_client &&
+      request.spec->has_flag(commands::kBlocking)) {
+    session.has_input_ended_ = true;
+    session.abandon_pops();
+  }
   if (relayed.details && relayed.details->is_large && !relayed.details->is_too_large) {
     session.has_reserved_input_ = relayed.details->has_reserved_memory;
     session.receive_owned_requests(std::move(relayed.details->large_bytes));
@@ -667,6 +674,52 @@ RelayedRequest* EndpointSession::find_last_held_request(const RelayedRequest& re
   return nullptr;
 }
 
+void EndpointSession::apply_closing(const RelayedRequest& event) {
+  wake();
+  if (event.details->event->event == ClientEvent::kClose) {
+    is_closed_ = true;
+    return get_port_executor().get_offloader().cancel_request(get_executor());
+  }
+  has_input_ended_ = true;
+  if (event.tag == kIsClientGone && has_parked_request(*this) && !is_cancelled() &&
+      get_output().get_gate().is_empty()) {
+    client_->is_aborted = true;
+    send_progress(Progress::kAborted);
+  }
+}
+
+// The event still takes its turn, which ends the effect of kClose.
+void EndpointSession::anticipate_closing(const RelayedRequest& event) {
+  const bool is_close = event.details->event->event == ClientEvent::kClose;
+  const bool is_offloaded = get_port_executor().find_shard()->is_offloaded();
+  if ((!is_close && event.details->event->event != ClientEvent::kEndOfInput) ||
+      (!is_offloaded && !is_waiting() && can_execute())) {
+    return;
+  }
+  const RelayedRequest* oldest = nullptr;
+  for (std::size_t index = finished_count_; index < requests_.size(); ++index) {
+    RelayedRequest& request = requests_[index];
+    if (request.client_id != event.client_id || request.context->path != event.context->path ||
+        (request.flags & kIsWorkerRequest) != 0 || (request.details && request.details->event)) {
+      continue;
+    }
+    request.get_details().has_closed_client = true;
+    if (oldest == nullptr) oldest = &request;
+  }
+  RelayedStream& stream = event.get_stream();
+  const RelayedClient* const client = stream.find_client(event.get_path(), event.client_id);
+  EndpointSession* const session = client == nullptr ? nullptr : client->session.get();
+  if (session != nullptr) session->apply_closing(event);
+  if (oldest == nullptr) return;
+  const bool is_parked = event.tag == kIsClientGone && is_offloaded &&
+                         (session == nullptr || session->requests_.empty()) &&
+                         find_last_held_request(*oldest) == nullptr;
+  if (!is_close && !is_parked) return;
+  stream.get_client(event.get_path(), event.client_id).is_aborted = true;
+  if (!is_close)
+    stream.send_item({ItemType::kProgress, 0, oldest->tag, std::to_underlying(Progress::kAborted)});
+}
+
 void EndpointSession::apply_event(RelayedClient& client, const RelayedRequest& request) {
   const ClientEventDetails& details = *request.details->event;
   if (details.event == ClientEvent::kClose) {
@@ -689,11 +742,8 @@ void EndpointSession::apply_event(RelayedClient& client, const RelayedRequest& r
       break;
     }
     case ClientEvent::kEndOfInput:
-      session.has_input_ended_ = true;
-      break;
     case ClientEvent::kClose:
-      session.is_closed_ = true;
-      get_port_executor().get_offloader().cancel_request(session.get_executor());
+      session.apply_closing(request);
       break;
     case ClientEvent::kUnblock:
       if (!session.is_blocked() || session.get_current_request().tag != request.tag) break;

@@ -35,6 +35,9 @@ class EndpointSession final : public PrimarySession {
   void send_final_replies();
   bool has_current_request() const { return finished_count_ < requests_.size(); }
   bool awaits_acknowledgement() const { return awaits_acknowledgement_; }
+  // `event` is the last entry of the shared session. If it closes a client, this applies it ahead
+  // of the requests that wait, so that nothing executes for that client meanwhile.
+  void anticipate_closing(const RelayedRequest& event);
   // Sends Progress::kRunning if that applies.
   void report_running_request();
 
@@ -105,6 +108,11 @@ class EndpointSession final : public PrimarySession {
   // Returns the last request of `request`'s client whose reply is in the gate, or null.
   RelayedRequest* find_last_held_request(const RelayedRequest& request);
   void apply_event(RelayedClient& client, const RelayedRequest& request);
+
+  // --- Only for an own session ---
+
+  // Applies ClientEvent::kEndOfInput or kClose, which may be repeated.
+  void apply_closing(const RelayedRequest& event);
 
   // --- For both kinds ---
 

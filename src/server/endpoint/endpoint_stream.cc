@@ -19,6 +19,11 @@ void EndpointStream::send_event(ClientKey client, ClientEvent event) {
   send_event(client.client_id, 0, {.context_index = client.context_index, .event = event});
 }
 
+void EndpointStream::report_departure(ClientKey client) {
+  send_event(client.client_id, kIsClientGone,
+             {.context_index = client.context_index, .event = ClientEvent::kEndOfInput});
+}
+
 void EndpointStream::unblock_request(ClientKey client, RequestTag tag,
                                      const std::optional<Failure>& failure) {
   ClientEventDetails details{.context_index = client.context_index, .event = ClientEvent::kUnblock};

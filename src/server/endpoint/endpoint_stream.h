@@ -122,6 +122,8 @@ class EndpointStream final : private Link::Receiver {
   void request_drain() { send_item({.type = ItemType::kDrainStream}); }
   // `event` is kUnwatch, kEndOfInput or kClose.
   void send_event(ClientKey client, ClientEvent event);
+  // Sends ClientEvent::kEndOfInput with kIsClientGone.
+  void report_departure(ClientKey client);
   // Ends the request `tag` if it is blocked, with `failure` or else as if it had timed out.
   void unblock_request(ClientKey client, RequestTag tag, const std::optional<Failure>& failure);
   // Answers Progress::kAwaitsAcknowledgement. See RequestHeader::client_end_stamp.

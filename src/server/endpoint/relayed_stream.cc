@@ -231,6 +231,7 @@ bool RelayedStream::receive_event(const Item& item) {
   request.get_details().event = *std::move(event);
   request.tag = item.sequence;
   request.client_id = item.value;
+  executor_.get_shared_session().anticipate_closing(request);
   return true;
 }
 

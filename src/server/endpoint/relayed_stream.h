@@ -70,6 +70,7 @@ struct RequestDetails {
   bool is_too_large = false;
   bool has_reserved_memory = false;  // See Session::has_reserved_input().
   bool has_confirmed_user = false;
+  bool has_closed_client = false;  // The client's input has ended while the request was queued.
   // These describe the last Progress::kNeedsReplyMemory, and the last answer to one.
   bool awaits_reply_memory_answer = false;
   std::size_t requested_reply_bytes = 0;

@@ -2,7 +2,6 @@
 
 #include "server/endpoint/endpoint_channel.h"
 #include "server/endpoint/router_link.h"
-#include "server/forwarding/blocking_timeout.h"
 
 namespace keelkv::server {
 namespace {
@@ -12,6 +11,8 @@ using commands::CommandSpec;
 
 // A shard adds to stamps, and its horizon follows them.
 constexpr Stamp kMaxStamp = Stamp{1} << 62;
+// A longer one could overflow the clock.
+constexpr Duration kMaxWaitingDuration = std::chrono::years(100);
 
 // Returns whether the command changes the cluster's users, settings or nodes.
 bool is_cluster_change(const CommandSpec& spec) {
@@ -47,9 +48,13 @@ void RoutedSession::open(ClientConnection& connection, std::shared_ptr<Origin> o
   connection.find_endpoint_channel()->set_used_timeout(frame.used_timeout);
   flags_ = frame.flags;
   replay_count_ = frame.replay_count;
-  waiting_duration_ = frame.waiting_duration;
   follows_two_crashes_ =
       frame.used_timeout > 0s && link_.have_two_sites_lost_nodes(frame.used_timeout);
+  // The first path has lost no time that a direct connection would not have.
+  if (frame.waiting_duration > 0s && publisher_.generation > 1) {
+    waiting_start_time_ = connection.get_port_executor().read_clock() -
+                          std::min(frame.waiting_duration, kMaxWaitingDuration);
+  }
   if (const Status status = recorder_.emplace(link_, id_, connection).restore_ticket(frame.ticket);
       !status) {
     return abort(status.error().message);
@@ -100,25 +105,13 @@ bool RoutedSession::handle_frame(const Requests& frame) {
     end_stamp_ = frame.first_stamp + frame.request_count;
     if (frame.is_resend) resend_end_stamp_ = end_stamp_;
     runs_.get_tail().push_back({frame.first_stamp, frame.request_count, frame.is_resend});
-    if (waiting_duration_ > 0s) [[unlikely]] {
-      pass_resumed_input(frame.bytes);
-      return true;
+    if (waiting_start_time_) [[unlikely]] {
+      connection_->find_endpoint_channel()->set_waiting_start_time(
+          frame.first_stamp, *std::exchange(waiting_start_time_, std::nullopt));
     }
   }
   handler_.handle_input(frame.bytes);
   return true;
-}
-
-// A blocking command keeps its deadline.
-void RoutedSession::pass_resumed_input(std::string_view bytes) {
-  std::vector<std::string_view> arguments;
-  const resp::ParseResult first = resp::RequestParser().parse(bytes, arguments);
-  const std::optional<std::string> request = reduce_blocking_timeout(
-      connection_->get_command_table(), bytes,
-      std::chrono::floor<std::chrono::milliseconds>(std::exchange(waiting_duration_, 0s)),
-      link_.get_host().read_unix_time());
-  handler_.handle_input(request ? *request + std::string(bytes.substr(first.byte_count))
-                                : std::string(bytes));
 }
 
 void RoutedSession::grant_credit() {
@@ -204,7 +197,11 @@ void RoutedSession::finish_request(const Failure* failure, std::size_t reply_beg
     return reply.truncate(reply_begin);
   }
   if (spec == nullptr) return;
-  if (spec->handler == nullptr) recorder_->finish_request(has_failed);
+  if (spec->handler == nullptr) {
+    recorder_->finish_request(has_failed);
+    // A resend must not show a later change of the users or settings.
+    if (spec->has_flag(commands::kAdmin)) connection_->find_endpoint_channel()->record_own_reply();
+  }
   if (!is_resend() || was_delegated_ || reply.get_position() == reply_begin) [[likely]] {
     return;
   }

@@ -111,7 +111,6 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   void finish_restoring();
   void abort(std::string error);
   void acknowledge_replies(router::Stamp stamp);
-  void pass_resumed_input(std::string_view bytes);
   void grant_credit();
   bool is_exempt() const;
   // Returns the stamp of the oldest forwarded request without a reply, or else the highest value.
@@ -134,9 +133,9 @@ class RoutedSession final : public ClientTransport, private RequestSource {
   std::uint32_t flags_ = 0;           // They describe the state after the last answered request.
   std::uint32_t executed_flags_ = 0;  // They describe the state before the current request.
   std::uint64_t replay_count_ = 0;
-  Duration waiting_duration_{};
-  router::Stamp end_stamp_ = 1;         // Each announced stamp is lower.
-  router::Stamp resend_end_stamp_ = 0;  // So is that of each resend.
+  std::optional<MonotonicTime> waiting_start_time_;  // It describes the first request with a stamp.
+  router::Stamp end_stamp_ = 1;                      // Each announced stamp is lower.
+  router::Stamp resend_end_stamp_ = 0;               // So is that of each resend.
   router::Stamp acknowledged_stamp_ = 0;
   FifoBuffer<std::vector<Run>> runs_;
   FifoBuffer<std::vector<ExecutedRequest>> executed_requests_;

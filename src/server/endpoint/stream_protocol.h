@@ -77,6 +77,7 @@ enum RequestFlags : std::uint16_t {
   // The write has been on two stopped nodes and may be the cause, so it must not execute on the
   // third. It gets the reply of its receipt, or UNCERTAIN.
   kOnlySeeksReceipt = 1 << 10,
+  kFollowsAllSlots = 1 << 13,  // See shard::RequestIdentity. Release 0.5.0 ignores it.
   // The relay's copy may answer this single read. Its client sends no request before the reply.
   kMayBeLocal = 1 << 14,
 };
@@ -107,6 +108,10 @@ enum class ClientEvent : std::uint8_t {
   // the memory is reserved, kUnavailable if other replies have it, and otherwise kOutOfSpace.
   kReplyMemoryAnswer,
 };
+
+// With this value, kEndOfInput also aborts a client whose oldest request is parked. See
+// executor/parked_request.h. Release 0.5.0 ignores it.
+inline constexpr std::uint64_t kIsClientGone = 1;
 
 struct ClientEventDetails {
   ContextIndex context_index = 0;

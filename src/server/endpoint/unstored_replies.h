@@ -17,8 +17,9 @@ class UnstoredReplies {
  public:
   struct Entry {
     shard::Stamp stamp = 0;
-    std::uint64_t attempt = 0;  // It is 0 if no receipt can carry the reply.
-    std::optional<Slot> slot;   // Without it, the request is ordered with all others.
+    std::uint64_t attempt = 0;       // It is 0 if no receipt can carry the reply.
+    std::optional<Slot> slot;        // Without it, the request is ordered with all others.
+    bool follows_all_slots = false;  // See shard::RequestIdentity. It matters only for a write.
   };
 
   std::size_t get_count() const { return entries_.size(); }
@@ -45,7 +46,8 @@ class UnstoredReplies {
     return std::ranges::any_of(entries_, [&](const Entry& entry) {
       if (entry.stamp >= write.stamp) return false;
       if (!entry.slot || !write.slot) return true;
-      return (has_total_order || entry.slot == write.slot) && entry.attempt != write.attempt;
+      return (has_total_order || write.follows_all_slots || entry.slot == write.slot) &&
+             entry.attempt != write.attempt;
     });
   }
 

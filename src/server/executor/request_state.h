@@ -66,6 +66,8 @@ class WaitLimit {
     return !has_expired_;
   }
 
+  Duration measure_wait(MonotonicTime now) const { return now - start_time_.value_or(now); }
+
   // An expired limit also applies to the following requests, which have been waiting behind this
   // one. Otherwise each request of a pipeline would wait for the whole timeout in turn.
   void finish_request() {

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "resp/reply_parser.h"
+#include "server/executor/parked_request.h"
 #include "server/forwarding/logged_reply.h"
 #include "server/forwarding/primary_stream.h"
 #include "server/forwarding/untyped_reply.h"
@@ -93,6 +94,11 @@ bool ForwardedClient::handle_item(const Item& item) {
       return apply_details(item);
     case ItemType::kEndOfInput:
       has_input_ended_ = true;
+      // The value says that the client is gone. Release 0.5.0 ignores it.
+      if (item.value != 0 && has_parked_request(*this) && !has_abandoned_pop() &&
+          get_output().get_gate().is_empty()) {
+        abort();
+      }
       blocked_sequence_ = 0;
       wake();
       return true;

@@ -295,7 +295,7 @@ void GatewayClient::flush(bool is_output_full) {
 
 void GatewayClient::report_end_of_input() {
   if (!std::exchange(has_sent_end_of_input_, true))
-    gateway_.send_item({ItemType::kEndOfInput, index_});
+    gateway_.send_item({ItemType::kEndOfInput, index_, 0, client_.is_client_gone() ? 1U : 0U});
 }
 
 // A former gateway may lose its copy, and with it the reply. Only the primary can tell whether the

@@ -28,7 +28,6 @@ from regression.support.router_helpers import (
     suspend_process,
 )
 
-KNOWN_ISSUE = "nolatepops takes element after router change"
 IS_SOAK = True
 POP_TIMEOUT_S = 2
 

@@ -15,7 +15,6 @@ from pathlib import Path
 from regression.scenario import IS_CONTROL, Cluster, Connection, poll_until, run_main
 from regression.support.router_helpers import RouterProcess, call_checked, get_endpoint
 
-KNOWN_ISSUE = "paused write of go redis applies twice"
 IS_SOAK = True
 PROGRAM = """
 package main

@@ -19,7 +19,6 @@ from regression.support.router_helpers import (
     get_endpoint,
 )
 
-KNOWN_ISSUE = "resent read sees later keyless command"
 IS_SOAK = True
 SCRIPT = "return 1"
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "commands/script_engine.h"
+#include "server/executor/parked_request.h"
 #include "server/forwarding/logged_reply.h"
 #include "server/forwarding/untyped_reply.h"
 #include "support/scripted_port.h"
@@ -138,6 +139,21 @@ TEST_P(ClientConnectionTest, BlockedPopTakesNothingAfterTheEndOfItsInput) {
   other.append_input("RPUSH k a\r\nLLEN k\r\n");
   run_until_idle();
   EXPECT_THAT(replies, ElementsAre("1", "1"));
+}
+
+TEST_P(ClientConnectionTest, PausedWriteIsDroppedOnlyAfterALateEndOfInput) {
+  node_.port.pause_clients(1min, /*pauses_reads=*/false);
+  TestConnection leaving(node_.port, 2, [](const resp::Reply&) { ADD_FAILURE(); });
+  if (GetParam() != Path::kDirect) leaving.get_connection().use_gateway();
+  leaving.send_command({"INCRBY", "k", "10"});
+  EXPECT_THAT(execute_pipeline({{"INCR", "k"}, {"GET", "k"}}), IsEmpty());
+  client_.end_input();
+  node_.copy.advance_time(kMinDepartureDelay);
+  leaving.end_input();
+  run_until_idle();
+  EXPECT_TRUE(leaving.is_closed());
+  node_.port.resume_clients();
+  EXPECT_THAT(execute_pipeline({}), ElementsAre("1", testing::HasSubstr("1")));
 }
 
 TEST(LoggedReply, ScriptsOwnErrorStopsNoMessage) {

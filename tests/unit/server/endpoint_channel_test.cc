@@ -84,6 +84,18 @@ TEST_F(EndpointChannelTest, ResendKeepsItsStampAndHasAHigherAttempt) {
   EXPECT_GT(get_attempt(0), attempt);
 }
 
+TEST_F(EndpointChannelTest, RequestsFollowAllSlotsWhileAScriptIsUnanswered) {
+  for (const char* command : {"EVAL script 1 b", "IDEMPOTENT {b} EVAL script 1 b"}) {
+    client_.send_commands({"GET b"});
+    EXPECT_FALSE(get_last_request(0).has_flag(kFollowsAllSlots));
+    client_.send_commands({command});
+    EXPECT_TRUE(get_last_request(0).has_flag(kFollowsAllSlots));
+    client_.send_commands({"SET c 1"});
+    EXPECT_TRUE(get_last_request(0).has_flag(kFollowsAllSlots));
+    for (int index = 0; index < 3; ++index) get_stream(0).send_reply("+OK");
+  }
+}
+
 TEST_F(EndpointChannelTest, ReplyForAClosedConnectionReachesNoOther) {
   std::optional<ScriptedEndpoint::Client> other(endpoint_);
   other->send_commands({"GET b"});
@@ -364,6 +376,19 @@ TEST_F(EndpointChannelTest, DelayedStreamReadIsRefusedIfItMayHaveMissedAnEntry) 
   }
 }
 
+TEST_F(EndpointChannelTest, PopThatGlideHasGivenUpTakesNothingInAResend) {
+  client_.connection.get_connection().get_info().library_name = "GlidePy";
+  for (const auto& [delay, expected] :
+       {std::pair(1400ms, "BLPOP b 0.001"), std::pair(1500ms, "EXISTS b")}) {
+    client_.send_commands({"BLPOP b 1"});
+    get_stream(0).send_progress(Progress::kBlocked);
+    endpoint_.advance_time(delay);
+    get_stream(0).end_stream();
+    EXPECT_THAT(list_requests(0), ElementsAre(expected));
+    get_stream(0).send_reply(":0");
+  }
+}
+
 TEST_F(EndpointChannelTest, UnblockIsRepeatedForAResend) {
   client_.send_commands({"BLPOP b 0"});
   get_stream(0).send_progress(Progress::kBlocked);
@@ -485,6 +510,24 @@ TEST_F(RoutedChannelTest, WriteWaitsForTheAcknowledgementOfAnInternalRequestWith
   EXPECT_THAT(list_requests(1), IsEmpty());
   client_.get_channel().acknowledge_replies(1);
   EXPECT_THAT(list_requests(1), ElementsAre("SET a 1"));
+}
+
+TEST_F(RoutedChannelTest, WriteWaitsForTheReplyOfAScriptOfAnotherSlotAndStream) {
+  send_command("EVAL script 1 b");
+  get_stream(0).send_reply(":0");
+  get_stream(0).end_stream();
+  send_command("INCR c");
+  EXPECT_THAT(list_requests(0), IsEmpty());
+  client_.get_channel().acknowledge_replies(1);
+  EXPECT_THAT(list_requests(0), ElementsAre("INCR c"));
+}
+
+TEST_F(RoutedChannelTest, ResentPopKeepsTheDeadlineThatItHadInTheRouter) {
+  identity_.is_resend = true;
+  client_.get_channel().set_waiting_start_time(
+      1, client_.connection.get_connection().get_port_executor().read_clock() - 3s);
+  send_command("BLPOP b 5");
+  EXPECT_THAT(list_requests(0), ElementsAre("BLPOP b 2.000"));
 }
 
 TEST_F(RoutedChannelTest, RoutersResendOfAWriteIsNeverRefusedWithoutItsShard) {

@@ -355,6 +355,26 @@ TEST_P(EndpointStreamTest, CloseUndoesTheSlowRequestOfItsClient) {
   EXPECT_THAT(execute({{2, {"EXISTS", "k"}}}), ElementsAre("2 :0"));
 }
 
+TEST_P(EndpointStreamTest, ClosingPassesTheRequestsBehindASlowOne) {
+  send(1, {"BLPOP", "{k}list", "0"});
+  run_until_idle();
+  send(2,
+       {"EVAL", "for i = 1, 1e6 do end return redis.call('RPUSH', KEYS[1], 'a')", "1", "{k}list"});
+  carry_frames();
+  ASSERT_TRUE(node_.copy.shard.is_offloaded());
+  for (const shard::ClientId client_id : {3, 4, 5}) send(client_id, {"INCR", "k"});
+  send(6, {"BLPOP", "{k}list", "0"});
+  carry_frames();
+  endpoint_->stream.send_event({0, 1}, ClientEvent::kEndOfInput);
+  endpoint_->stream.send_event({0, 4}, ClientEvent::kClose);
+  endpoint_->stream.report_departure({0, 5});
+  endpoint_->stream.send_event({0, 6}, ClientEvent::kEndOfInput);
+  carry_frames();
+  EXPECT_THAT(endpoint_->progress, Contains(std::pair(Progress::kAborted, "")));
+  EXPECT_THAT(run_until_idle(), UnorderedElementsAre("2 :1", "3 :1"));
+  EXPECT_THAT(execute({{7, {"LLEN", "{k}list"}}, {7, {"INCR", "k"}}}), ElementsAre("7 :1", "7 :2"));
+}
+
 TEST_P(EndpointStreamTest, WaitingWriteIsReportedAndDelaysNoRead) {
   node_.copy.session->has_full_backlog = true;
   send(1, {"INCR", "k"});

@@ -333,6 +333,24 @@ TEST_F(TransactionFrontTest, AgeFollowsTheTimeOfAParticipant) {
   EXPECT_EQ(decode_header<PrepareRequest>(1).age.number / 1000, shard_time);
 }
 
+TEST_F(TransactionFrontTest, ReturnedScriptUsesNoKeyAfterALaterRequest) {
+  client_.send_commands({"EVAL script 1 b", "SET a 1"});
+  get_stream(1).send_reply("+OK", /*has_record=*/true);
+  get_stream(0).send_progress(Progress::kReturned);
+  get_stream(0).requests.pop_front();
+  refuse_execution(0, {.refusal = HomeRefusal::kUndeclaredKeys, .keys = {"a"}});
+  EXPECT_THAT(list_requests(1), IsEmpty());
+  EXPECT_THAT(client_.take_replies(), ElementsAre("UNAVAILABLE", "OK"));
+}
+
+TEST_F(TransactionFrontTest, ScriptIsNotConcurrentWithACallOfOtherSlots) {
+  client_.send_commands({"EVAL script 1 b", "MSET a 1 c 2", "EVAL script 1 b"});
+  EXPECT_THAT(list_requests(1), IsEmpty());
+  get_stream(0).send_reply(":0");
+  EXPECT_THAT(list_requests(2), ElementsAre("PREPARE MSET c 2"));
+  EXPECT_THAT(list_requests(0), IsEmpty());
+}
+
 TEST_F(TransactionFrontTest, EndOfAnyWatchedStreamIsAConflict) {
   client_.send_commands({"WATCH b a"});
   get_stream(0).send_reply("+OK");

@@ -215,6 +215,28 @@ TEST_F(OutcomesTest, RequestThatSpansSlotsIsOrderedWithAllSlots) {
   EXPECT_EQ(second.check(make_spanning(make_resend(3))).verdict, Verdict::kOutOfOrder);
 }
 
+TEST_F(OutcomesTest, WriteThatFollowsAllSlotsCarriesEachReplyOfItsClientOnce) {
+  const auto make_following = [](RequestIdentity request) {
+    request.follows_all_slots = true;
+    return request;
+  };
+  TestPath first(copy_, {0, 1});
+  first.read(make_request(1, kOtherSlot), "other slot");
+  first.read(make_request(2, kOtherSlot, /*client_id=*/2), "other client");
+  first.read(make_request(3), "own slot");
+  first.write(make_request(4), "one");
+  first.write(make_following(make_request(6)), "two");
+  EXPECT_EQ(session_.uncommitted_records.back().find("own slot"), std::string::npos);
+  first.write(make_following(make_request(7)), "three");
+  EXPECT_EQ(session_.uncommitted_records.back().find("other slot"), std::string::npos);
+
+  TestPath second(copy_, {0, 2});
+  EXPECT_EQ(second.resend(make_resend(1, kOtherSlot)), "other slot");
+  EXPECT_EQ(second.resend(make_resend(2, kOtherSlot, 2)), kExecute);
+  // Another shard may have redirected this request, which must not be refused.
+  EXPECT_EQ(second.resend(make_following(make_resend(5, kOtherSlot))), kExecute);
+}
+
 TEST(KeptRepliesTest, ReplyOfASlotThatIsNoLongerServedCannotBeCarried) {
   KeptReplies replies;
   RequestIdentity read = make_request(1, kOtherSlot);
