@@ -84,7 +84,7 @@ void DetachedEnvironment::run_handler(const CommandSpec& spec, Arguments argumen
 void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Arguments arguments,
                                                  store::Transaction* transaction) {
   if (spec.handler == nullptr) {
-    call_client([&](ClientEnvironment& client) {
+    call_client_as_user(spec, arguments, [&](ClientEnvironment& client) {
       client.execute_nested_command(spec, arguments, nullptr);
       reply_.set_protocol(client.get_reply().get_protocol());
       if (spec.has_flag(commands::kNoAuth) && client.get_session().get_user() != nullptr) {
@@ -185,7 +185,7 @@ std::optional<commands::ScriptDenial> DetachedEnvironment::check_script_command(
     });
     if (records_script_reads_) script_reads_.add_command(spec, arguments);
   } else {
-    call_client([&](ClientEnvironment& client) {
+    call_client_as_user(spec, arguments, [&](ClientEnvironment& client) {
       client.set_admits_foreign_keys(admits_foreign_keys());
       denial = client.check_script_command(spec, arguments);
       client.set_admits_foreign_keys(false);
@@ -285,6 +285,19 @@ void DetachedEnvironment::call_client(absl::FunctionRef<void(ClientEnvironment&)
   if (message_bytes_ > kMaxMessageBytes)
     throw RequestStopped(fmt::format("its messages exceed {} bytes", kMaxMessageBytes));
   check_limits();
+}
+
+// An ordinary denial would end the request in its middle, and commit its earlier writes.
+void DetachedEnvironment::call_client_as_user(const CommandSpec& spec, Arguments arguments,
+                                              absl::FunctionRef<void(ClientEnvironment&)> action) {
+  bool is_revoked = false;
+  call_client([&](ClientEnvironment& client) {
+    const User* const user = client.get_session().get_user();
+    is_revoked = (user == nullptr || user->check_request(spec, arguments)) && user_ &&
+                 !user_->check_request(spec, arguments);
+    if (!is_revoked) action(client);
+  });
+  if (is_revoked) throw RequestStopped("its user was deleted or has lost a permission");
 }
 
 // Other clients use the port's outbox between these calls, and the client's earlier replies leave.

@@ -110,6 +110,10 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   // Runs `action` while the worker does nothing else. Returns false if the client no longer exists.
   bool try_call_client(absl::FunctionRef<void(ClientEnvironment&)> action);
   void call_client(absl::FunctionRef<void(ClientEnvironment&)> action);
+  // Works like call_client() for an action that checks the permissions of a command. Stops the
+  // request instead if the user has lost those since its start.
+  void call_client_as_user(const commands::CommandSpec& spec, commands::Arguments arguments,
+                           absl::FunctionRef<void(ClientEnvironment&)> action);
   void run_on_client(absl::FunctionRef<void(ClientEnvironment&)> action);
 
   const commands::CommandSettings settings_;
