@@ -1,7 +1,5 @@
 #include "server/cross_shard/transaction_call.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/injection.h"
 #include "server/cross_shard/front_state.h"
 #include "server/cross_shard/lock_conflicts.h"
@@ -399,6 +397,10 @@ void TransactionCall::retry_or_fail() {
   std::string().swap(reply_.bytes);
   reply_memory_.resize(0);
   if (is_withdrawing_) return finish_withdrawal();
+  if (has_exceeded_export_limit_ && !verdict_ && try_drop_unused_keys()) {
+    has_exceeded_export_limit_ = false;
+    attempt_.failure.reset();
+  }
   if (has_exceeded_export_limit_ && request_.blocking.may_probe_again) return finish_with_reply({});
   if (attempt_.has_broken_watch && !request_.token) {
     InternalReply reply;
@@ -587,14 +589,20 @@ void TransactionCall::raise_reservation(Slot slot, std::uint64_t needed_bytes) {
   byte_count = needed_bytes + (needed_bytes / 4);
 }
 
-// Nothing locks the home's keys between two runs, so another client can change which keys a script
-// names. That is contention, which only the deadline limits.
-void TransactionCall::update_undeclared_keys(const ExecuteResult& result) {
-  const absl::flat_hash_set<std::string_view> unused_keys(result.unused_keys.begin(),
-                                                          result.unused_keys.end());
+bool TransactionCall::try_drop_unused_keys() {
+  if (unused_keys_.empty()) return false;
   std::erase_if(undeclared_keys_,
-                [&](const std::string& key) { return unused_keys.contains(key); });
-  if (!unused_keys.empty()) undeclared_round_count_ = 0;
+                [this](const std::string& key) { return unused_keys_.contains(key); });
+  unused_keys_.clear();
+  undeclared_round_count_ = 0;
+  return true;
+}
+
+// Nothing locks the home's keys between two runs, so another client can change which keys a script
+// names. That is contention, which only the deadline limits. Unused keys stay until a limit is
+// reached, because a script that draws random keys may name them again.
+void TransactionCall::update_undeclared_keys(const ExecuteResult& result) {
+  unused_keys_ = {result.unused_keys.begin(), result.unused_keys.end()};
   const std::vector<std::string>& keys = result.keys;
   if (std::ranges::any_of(keys, [this](const std::string& key) {
         return request_.overtaken_slots.contains(get_key_slot(key));
@@ -618,7 +626,9 @@ void TransactionCall::update_undeclared_keys(const ExecuteResult& result) {
     return;
   }
   const bool is_overdue = read_clock() >= deadline_;
-  if (++undeclared_round_count_ <= kMaxUndeclaredRoundCount && !is_overdue) return;
+  if (!is_overdue &&
+      (++undeclared_round_count_ <= kMaxUndeclaredRoundCount || try_drop_unused_keys()))
+    return;
   attempt_.failure = make_rejection(fmt::format(
       "ERR the script has named new keys of other shards in {}, so declare its keys in KEYS; "
       "nothing was executed",

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 
@@ -93,6 +94,8 @@ class TransactionCall final : public ChannelCall {
   void handle_execute_reply();
   void handle_home_refusal(const ExecuteResult& result);
   void raise_reservation(Slot slot, std::uint64_t needed_bytes);
+  // Returns false if the last run has named all undeclared keys.
+  bool try_drop_unused_keys();
   void update_undeclared_keys(const ExecuteResult& result);
   std::vector<Slot> list_locked_slots() const;
 
@@ -113,13 +116,14 @@ class TransactionCall final : public ChannelCall {
   std::optional<AttemptId> age_;
   std::map<std::string, HomeRank, std::less<>> ranks_;
   std::vector<std::string> undeclared_keys_;
-  std::optional<std::string> contended_key_;  // Its part is prepared first.
-  std::optional<std::string> awaited_key_;    // The next attempt waits until nothing holds this.
+  absl::flat_hash_set<std::string> unused_keys_;  // The last run has not named these of them.
+  std::optional<std::string> contended_key_;      // Its part is prepared first.
+  std::optional<std::string> awaited_key_;  // The next attempt waits until nothing holds this.
   // The request ends with this, unless its token has a stored reply.
   std::optional<Failure> verdict_;
   absl::flat_hash_map<ShardIndex, std::uint64_t> growth_bytes_;
   int optimistic_attempt_count_ = 0;  // This many may still follow.
-  int undeclared_round_count_ = 0;    // This restarts when a run no longer names an earlier key.
+  int undeclared_round_count_ = 0;    // This restarts when unused keys are dropped.
   int timeout_count_ = 0;
   int cancellation_count_ = 0;
   int stale_count_ = 0;

@@ -299,18 +299,32 @@ TEST_F(TransactionFrontTest, ReturnedScriptKeepsItsPositionAndIsRemembered) {
 TEST_F(TransactionFrontTest, ScriptIsRepeatedWhileOtherClientsChangeItsUndeclaredKey) {
   client_.send_commands({"EVAL script 2 b c"});
   send_lock(2);
-  std::vector<std::string> previous_keys;
-  for (int round = 0; round < 20; ++round) {
-    EXPECT_EQ(decode_header<ExecuteRequest>(0).undeclared_keys, previous_keys);
-    const std::vector keys{fmt::format("{{c}}{}", round)};
+  for (std::size_t round = 0; round < 20; ++round) {
     refuse_execution(0, {.refusal = HomeRefusal::kUndeclaredKeys,
-                         .keys = keys,
-                         .unused_keys = std::exchange(previous_keys, keys)});
+                         .keys = {fmt::format("{{c}}{}", round)},
+                         .unused_keys = decode_header<ExecuteRequest>(0).undeclared_keys});
     accept_abort(2);
     ASSERT_THAT(client_.take_replies(), IsEmpty());
-    EXPECT_EQ(decode_header<PrepareRequest>(2).work.exports.size(), 2);
+    // The keys of earlier runs stay until each ninth run.
+    const std::size_t key_count = round < 8 ? round + 1 : ((round - 8) % 9) + 1;
+    EXPECT_EQ(decode_header<PrepareRequest>(2).work.exports.size(), 1 + key_count);
     send_lock(2);
   }
+}
+
+TEST_F(TransactionFrontTest, UnusedKeysAreDroppedAtTheLimitOfExports) {
+  client_.send_commands({"EVAL script 2 b c"});
+  for (const char* key : {"{c}old", "{c}new"}) {
+    send_lock(2);
+    refuse_execution(0, {.refusal = HomeRefusal::kUndeclaredKeys,
+                         .keys = {key},
+                         .unused_keys = decode_header<ExecuteRequest>(0).undeclared_keys});
+    accept_abort(2);
+  }
+  for (int count = 0; count < 3; ++count)
+    send_result(2, PartResult{.refusal = PartRefusal::kLargeKey, .key = "{c}new"});
+  send_lock(2);
+  EXPECT_THAT(decode_header<ExecuteRequest>(0).undeclared_keys, ElementsAre("{c}new"));
 }
 
 TEST_F(TransactionFrontTest, AgeFollowsTheWallClockAndNotTheFloorOfAHome) {
