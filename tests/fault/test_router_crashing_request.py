@@ -7,7 +7,7 @@ from harness.limits import list_data_node_pids
 from harness.paths import KEELKV_INSTRUMENTED
 from harness.router import RouterProcess
 
-pytestmark = [pytest.mark.prefers_memory, pytest.mark.soak]
+pytestmark = pytest.mark.prefers_memory
 
 
 def test_router_does_not_carry_a_crashing_request_to_the_last_node(start_cluster, tmp_path):

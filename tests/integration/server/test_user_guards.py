@@ -3,12 +3,8 @@
 import time
 from contextlib import ExitStack
 
-import pytest
-
 from harness import Connection, wait_until
 from harness.router import RouterProcess
-
-pytestmark = [pytest.mark.prefers_memory, pytest.mark.soak]
 
 SETTINGS = {"server.write_timeout": "20s"}
 PAUSE_MS = 500

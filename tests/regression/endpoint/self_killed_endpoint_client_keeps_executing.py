@@ -10,8 +10,6 @@ the caller.
 from regression.support.guard_helpers import call_checked, connect_as_user, get_endpoint
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-IS_SOAK = True
-
 
 def main():
     with Cluster(1) as cluster:

@@ -13,7 +13,6 @@ from contextlib import ExitStack
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_main, wait_until
 from regression.support.guard_helpers import Proxy, get_endpoint, start_router
 
-IS_SOAK = True
 SOURCE_PORT = 21000
 
 

@@ -22,7 +22,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, NO_REPLY, SetupError, poll_until, run_main, wait_until
 
-IS_SOAK = True
 ROUTER_ADDRESS = "127.0.0.1:6379"
 
 

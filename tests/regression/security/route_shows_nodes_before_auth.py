@@ -16,8 +16,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, run_main
 
-IS_SOAK = True
-
 
 def main():
     with start_protected_cluster(1) as cluster:

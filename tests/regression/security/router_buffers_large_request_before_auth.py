@@ -20,7 +20,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, run_main
 
-IS_SOAK = True
 ROUTER_ADDRESS = "127.0.0.1:6379"
 CONNECTION_COUNT = 20
 

@@ -22,7 +22,6 @@ from regression.support.guard_helpers import (
 )
 from regression.scenario import IS_CONTROL, poll_until, run_main
 
-IS_SOAK = True
 MAX_MEMORY_MIB = 128
 CONNECTION_COUNT = 300
 KEYS = ["{a}", "{b}", "{c}"]  # Each is on another shard.

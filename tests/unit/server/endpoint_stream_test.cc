@@ -375,6 +375,17 @@ TEST_P(EndpointStreamTest, ClosingPassesTheRequestsBehindASlowOne) {
   EXPECT_THAT(execute({{7, {"LLEN", "{k}list"}}, {7, {"INCR", "k"}}}), ElementsAre("7 :1", "7 :2"));
 }
 
+TEST_P(EndpointStreamTest, CloseLetsALargeWriteComplete) {
+  execute({{1, {"EVAL", "for i = 1, 1000 do redis.call('RPUSH', 'k', i) end", "1", "k"}}});
+  node_.port.settings.commands.max_inline_work = 100;
+  send(1, {"SORT", "k", "BY", "{k}*", "STORE", "{k}sorted"});
+  carry_frames();
+  ASSERT_TRUE(node_.copy.shard.is_offloaded());
+  endpoint_->stream.send_event({0, 1}, ClientEvent::kClose);
+  carry_frames();
+  EXPECT_THAT(execute({{2, {"LLEN", "{k}sorted"}}}), testing::Contains("2 :1000"));
+}
+
 TEST_P(EndpointStreamTest, WaitingWriteIsReportedAndDelaysNoRead) {
   node_.copy.session->has_full_backlog = true;
   send(1, {"INCR", "k"});
