@@ -6,6 +6,7 @@
 
 #include "migration/operations.h"
 #include "migration/shard_follower.h"
+#include "migration/slot_writer.h"
 #include "transfer/cluster_contents.h"
 
 namespace keelkv::migration {
@@ -102,10 +103,27 @@ class LiveImport {
     return make_error(ErrorCode::kAlreadyExists, "another import has taken over the migration");
   }
 
+  // A source can take minutes to begin its snapshot, and its slots must not read as empty
+  // meanwhile. This follows BEGIN on all slots for the reason that allow_reads() gives.
+  Status mark_slots_as_incomplete() {
+    KEELKV_ASSIGN_OR_RETURN(const Control control, update_control(target_, [&](Control& current) {
+                              if (current.phase == Phase::kStarting) ++current.epoch;
+                              return check_owner(current);
+                            }));
+    if (control.phase != Phase::kStarting) return {};
+    SlotWriter writer(target_, control, std::stop_token());
+    KEELKV_RETURN_IF_ERROR(writer.acquire(list_all_slots()));
+    for (const Slot slot : list_all_slots()) writer.add_origin(slot, {});
+    return writer.flush();
+  }
+
   Status start_migration(const Control& control) {
     KEELKV_RETURN_IF_ERROR(begin_slots(target_, control));
     // A client may have loaded a library since the first check.
     KEELKV_RETURN_IF_ERROR(check_target_is_empty());
+    // An abort or another import has fenced the writer, which the next steps report.
+    if (const Status status = mark_slots_as_incomplete(); !status && !is_fenced(status.error()))
+      return status;
     KEELKV_RETURN_IF_ERROR(update_control(target_, [&](Control& current) {
       if (current.phase == Phase::kStarting) current.phase = Phase::kFollowing;
       return check_owner(current);

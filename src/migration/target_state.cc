@@ -71,6 +71,7 @@ Result<std::vector<SlotProgress>> read_progress(client::ClusterClient& target,
     if (reply.elements.size() != 2 || reply.elements[1].text.empty()) continue;
     progress.offset = reply.elements[0].integer;
     KEELKV_ASSIGN_OR_RETURN(progress.origin, decode<Origin>(reply.elements[1].text));
+    if (progress.origin->generation == 0) progress.origin.reset();
   }
   return slots;
 }
@@ -198,7 +199,7 @@ Status end_migration(client::ClusterClient& target, const Control& control,
   for (std::string stored; is_aborted(control.phase) && stored != id;) {
     KEELKV_ASSIGN_OR_RETURN(stored, swap_control(target, stored, id, kAbortedIdSlot));
   }
-  if (control.phase == Phase::kRestoreUnlocking || control.phase == Phase::kAborting)
+  if (control.phase == Phase::kRestoreUnlocking || is_aborted(control.phase))
     KEELKV_RETURN_IF_ERROR(allow_reads(target, control));
   std::vector<Slot> first_slots;
   std::ranges::set_difference(list_all_slots(), last_slots, std::back_inserter(first_slots));

@@ -64,7 +64,7 @@ enum class Resumption : std::uint8_t {
 // also the shard's checkpoint: all of its slots have reached `offset`. The target reads the first
 // two members, and refuses reads of an incomplete slot.
 struct Origin {
-  // This is the epoch that loaded the snapshot.
+  // This is the epoch that loaded the snapshot, or 0 while the slot waits for its first one.
   std::uint64_t generation = 0;
   // The whole snapshot has been loaded.
   bool is_complete = false;

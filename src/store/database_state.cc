@@ -69,14 +69,16 @@ void DatabaseState::handle_hidden_key_change(const KeyLocation& location, const 
                                                       : load_expiry_watermark();
   }
   if (location.name != kMigrationEntryName) return;
-  migrating_slots.set_migrating(location.table - kFirstTokenTable, entry != nullptr);
+  migrating_slots.set_entry(location.table - kFirstTokenTable,
+                            entry != nullptr ? entry->get_string() : "");
   migrating_slots.update(keyspace.get_served_slots());
 }
 
 void DatabaseState::load_migrating_slots(std::span<const TableId> token_tables) {
   for (const TableId table : token_tables) {
-    migrating_slots.set_migrating(table - kFirstTokenTable,
-                                  keyspace.find(locate_key(table, kMigrationEntryName)) != nullptr);
+    const Entry* const entry = keyspace.find(locate_key(table, kMigrationEntryName));
+    migrating_slots.set_entry(table - kFirstTokenTable,
+                              entry != nullptr ? entry->get_string() : "");
   }
   migrating_slots.update(keyspace.get_served_slots());
 }

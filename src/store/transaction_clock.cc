@@ -17,7 +17,8 @@ void TransactionClock::reset_time(const DatabaseState& state, bool is_replica,
   if (is_replica && !time_.trusts_watermark) [[unlikely]]
     time_.passed_before_ms = 0;
   is_migrating_ = state.migrating_slots.has_served_slot();
-  if (is_migrating_ && !reach_injection_point("bug_expire_during_migration")) [[unlikely]] {
+  if (state.migrating_slots.suspends_expiry() &&
+      !reach_injection_point("bug_expire_during_migration")) [[unlikely]] {
     time_ = {};
   }
   latest_passed_deadline_ = 0;

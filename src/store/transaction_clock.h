@@ -30,8 +30,8 @@ class TransactionClock {
   bool has_reached(UnixMilliseconds deadline);
   bool has_observed_passed_deadline() const { return latest_passed_deadline_ != 0; }
 
-  // Returns whether a served slot was in a live migration when the transaction began. No deadline
-  // has passed then.
+  // Returns whether a served slot was in a live migration or a whole restore when the transaction
+  // began. In a live migration, no deadline has passed.
   bool is_migrating() const { return is_migrating_; }
 
  protected:

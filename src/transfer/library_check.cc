@@ -34,13 +34,20 @@ constexpr std::string_view kLoader = R"(
 }  // namespace
 
 Status check_library_loads(std::string_view source, rdb::Dialect dialect) {
+  const bool is_valkey = dialect == rdb::Dialect::kValkey;
+  // Even if that prefix compiles, it lacks some of the library.
+  if (const std::size_t offset = source.find('\0'); is_valkey && offset != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "Valkey would compile the function library {:?} only up to its zero byte at "
+                      "offset {}; write that byte as \\0, or delete the library",
+                      commands::scripting::parse_library_name(source), offset);
+  }
   const std::unique_ptr<lua_State, decltype(&lua_close)> state(luaL_newstate(), lua_close);
   lua_State* lua = state.get();
   for (const lua_CFunction open_library : {luaopen_base, luaopen_string}) {
     lua_pushcfunction(lua, open_library);
     lua_call(lua, 0, 0);
   }
-  const bool is_valkey = dialect == rdb::Dialect::kValkey;
   const std::string_view code = commands::scripting::remove_header(source);
   if (luaL_loadbuffer(lua, kLoader.data(), kLoader.size(), "@loader") == 0 &&
       luaL_loadbuffer(lua, code.data(), code.size(), "@user_function") == 0) {

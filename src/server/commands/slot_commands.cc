@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/slot_tags.h"
+#include "commands/incomplete_slot.h"
 #include "commands/key_count.h"
 #include "commands/scan.h"
 #include "commands/slot_scope.h"
@@ -77,6 +78,8 @@ void execute_clusterscan(CommandContext& context) {
   context.add_work(std::min<std::size_t>(options.count, keyspace.count_keys()));
   std::vector<store::ScannedKey> keys;
   while (keys.size() < options.count && cursor.slot < end_slot && served_slots[cursor.slot]) {
+    if (context.transaction.is_migrating() && is_slot_incomplete(context.transaction, cursor.slot))
+      throw_error("{}", kIncompleteSlotError);
     cursor.position =
         keyspace.scan_keys(cursor.position, options.count - keys.size(), keys, cursor.slot);
     if (cursor.position == 0) ++cursor.slot;

@@ -107,7 +107,7 @@ class SlotEntry {
   void write_reply() const {
     if (!header_) return context_.reply.write_null_array();
     context_.reply.write_array_header(2);
-    context_.reply.write_integer(header_->offset);
+    context_.reply.write_integer(header_->offset == store::kRestoreOffset ? 0 : header_->offset);
     context_.reply.write_bulk_string(open_key().get_string().substr(1 + sizeof(Header)));
   }
 
@@ -333,7 +333,8 @@ void execute_begin(CommandContext& context) {
       key_count > 0 && !accepts_keys) {
     throw_error("ERR a live migration needs an empty cluster, but a shard has {} keys", key_count);
   }
-  entry.write_entry({.migration_id = migration_id}, {});
+  entry.write_entry(
+      {.migration_id = migration_id, .offset = accepts_keys ? store::kRestoreOffset : 0}, {});
   context.reply.write_ok();
 }
 
@@ -361,7 +362,8 @@ void execute_in_sequence(CommandContext& context) {
   if (sequence != ++header.sequence) {
     throw_error("TRYAGAIN slot {} expects sequence number {}", entry.get_slot(), header.sequence);
   }
-  header.offset = parse_number(context, kOffsetIndex);
+  const std::uint64_t offset = parse_number(context, kOffsetIndex);
+  if (header.offset != store::kRestoreOffset) header.offset = offset;
   kDeletesKeys ? entry.delete_keys() : execute_nested_commands(context, kFirstAppliedIndex);
   kDeletesKeys || !origin.empty() ? entry.write_entry(header, origin) : entry.write_header(header);
   context.reply.write_ok();

@@ -21,7 +21,6 @@ from regression.scenario import (
 )
 from regression.support.valkey_loader import load_into_valkey
 
-KNOWN_ISSUE = "exported library with zero byte stops valkey"
 IS_SOAK = True
 SEPARATOR = "\\0" if IS_CONTROL else "\0"
 SOURCE = (

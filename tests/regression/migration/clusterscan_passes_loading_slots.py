@@ -9,7 +9,6 @@ Control: the client uses SCAN.
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 from regression.support.operator_helpers import CLUSTER_ENDPOINT, SourceCluster, call_once
 
-KNOWN_ISSUE = "clusterscan passes loading slots"
 IS_SOAK = True
 
 

@@ -21,7 +21,6 @@ from regression.support.operator_helpers import (
     run_backup_once,
 )
 
-KNOWN_ISSUE = "migration answers nil before snapshot"
 IS_SOAK = True
 
 
