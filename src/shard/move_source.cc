@@ -222,6 +222,8 @@ void MoveSource::export_changed_code(MonotonicTime now) {
   const Dependency dependency = context_.execute_internal(
       [&](store::Transaction& transaction) {
         attempt.unsent_code = commands::scripting::export_code(transaction, context_.get_id());
+        if (context_.host.get_cluster_version() >= ClusterVersion::k5)
+          commands::scripting::export_library_deletions(transaction, *attempt.unsent_code);
       },
       nullptr);
   attempt.code_bytes = attempt.unsent_code->count_source_bytes();

@@ -26,10 +26,14 @@ constexpr std::string_view kEvaluatedScriptsName = "evaluated-scripts";
 // This is a set of the SHAs that came from another shard while this one had no slots.
 constexpr std::string_view kInheritedScriptsName = "inherited-scripts";
 constexpr std::string_view kVersionPrefix = "library-version:";
+// Such an entry has the time of another shard's change whose result this shard already has. It only
+// orders the changes of endpoints. The empty suffix stands for a flush.
+constexpr std::string_view kMergedChangePrefix = "library-merged-change:";
 
 // For this long a deletion keeps a slot move from bringing the library back, and a library that a
 // slot move brought follows the shard that it came from.
 constexpr UnixMilliseconds kVersionLifetimeMs = 60'000;
+static_assert(kMaxChangeDelay < kVersionLifetimeMs * 1ms);
 
 // Owns the name of a metadata key, usually without an allocation.
 class MetadataKey {
@@ -109,6 +113,39 @@ void write_version(Transaction& transaction, std::string_view name, const Librar
       is_deleted ? transaction.get_now_ms() + kVersionLifetimeMs : store::kNoDeadline);
 }
 
+UnixMilliseconds read_merged_change_time(Transaction& transaction, std::string_view name) {
+  const auto value = MetadataKey(transaction, kMergedChangePrefix, name).find_string();
+  return value ? static_cast<UnixMilliseconds>(ByteReader(*value).read_varint()) : 0;
+}
+
+// Returns the time of the last known change of the library `name`, or flush if that is empty.
+UnixMilliseconds read_change_time(Transaction& transaction, std::string_view name) {
+  return std::max(read_merged_change_time(transaction, name),
+                  name.empty()
+                      ? read_shard_counter(transaction, ShardEvent::kLibraryFlush).last_time_ms
+                      : read_version(transaction, name).change_time_ms);
+}
+
+// Returns the arguments for which read_change_time() may not be 0. They can repeat.
+std::vector<std::string> list_changed_names(Transaction& transaction) {
+  std::vector<std::string> names{""};
+  for (const std::string_view prefix : {kVersionPrefix, kMergedChangePrefix})
+    std::ranges::move(list_suffixes(transaction, prefix), std::back_inserter(names));
+  return names;
+}
+
+void merge_change_time(Transaction& transaction, std::string_view name,
+                       const ExportedLibrary& library) {
+  if (library.load_time_ms <= read_change_time(transaction, name) ||
+      find_stored_library(transaction, name).value_or("") != library.source) {
+    return;
+  }
+  std::string value;
+  ByteWriter(value).write_varint(library.load_time_ms);
+  MetadataKey entry(transaction, kMergedChangePrefix, name);
+  transaction.set_string(entry.key, value, transaction.get_now_ms() + kVersionLifetimeMs);
+}
+
 // Returns whether a slot move may have delivered a change ahead of the client that is making it.
 bool is_recently_merged(Transaction& transaction, std::string_view name) {
   return is_within_fan_out(transaction, read_version(transaction, name).merge_time_ms);
@@ -164,7 +201,10 @@ std::set<std::string_view> select_superseding_libraries(Transaction& transaction
                                                         const ExportedCode& code) {
   std::set<std::string_view> names;
   for (const auto& [name, library] : code.libraries) {
-    if (supersedes_stored_library(transaction, name, library, code.shard_id)) names.insert(name);
+    if (!library.source.empty() &&
+        supersedes_stored_library(transaction, name, library, code.shard_id)) {
+      names.insert(name);
+    }
   }
   const auto is_function_name_taken = [&](const std::string& function_name) {
     const std::optional<StoredFunction> stored = find_stored_function(transaction, function_name);
@@ -297,16 +337,15 @@ void delete_stored_libraries(Transaction& transaction) {
 }
 
 UnixMilliseconds choose_change_time(Transaction& transaction) {
-  UnixMilliseconds time_ms =
-      read_shard_counter(transaction, ShardEvent::kLibraryFlush).last_time_ms;
-  for (const std::string& name : list_suffixes(transaction, kVersionPrefix))
-    time_ms = std::max(time_ms, read_version(transaction, name).change_time_ms);
+  UnixMilliseconds time_ms = 0;
+  for (const std::string& name : list_changed_names(transaction))
+    time_ms = std::max(time_ms, read_change_time(transaction, name));
   return std::max(time_ms + 1, transaction.get_now_ms());
 }
 
 bool has_later_change(Transaction& transaction, std::string_view name, UnixMilliseconds time_ms) {
-  return read_version(transaction, name).change_time_ms > time_ms ||
-         read_shard_counter(transaction, ShardEvent::kLibraryFlush).last_time_ms > time_ms;
+  return read_change_time(transaction, name) > time_ms ||
+         read_change_time(transaction, "") > time_ms;
 }
 
 void set_change_time(Transaction& transaction, std::string_view name, UnixMilliseconds time_ms) {
@@ -315,7 +354,7 @@ void set_change_time(Transaction& transaction, std::string_view name, UnixMillis
 
 void delete_libraries_before(Transaction& transaction, UnixMilliseconds time_ms) {
   const auto is_kept = [&](std::string_view name) {
-    return read_version(transaction, name).change_time_ms > time_ms;
+    return read_change_time(transaction, name) > time_ms;
   };
   for (const std::string& name : list_suffixes(transaction, kFunctionPrefix)) {
     if (!is_kept(find_stored_function(transaction, name)->library_name))
@@ -334,6 +373,7 @@ void delete_libraries_before(Transaction& transaction, UnixMilliseconds time_ms)
 void reset_code(Transaction& transaction) {
   erase_scripts(transaction);
   erase_libraries(transaction);
+  delete_with_prefix(transaction, kMergedChangePrefix);
   reset_shard_counter(transaction, ShardEvent::kLibraryFlush);
 }
 
@@ -363,11 +403,20 @@ ExportedCode export_code(Transaction& transaction, ShardId shard_id) {
   return code;
 }
 
+void export_library_deletions(Transaction& transaction, ExportedCode& code) {
+  for (const std::string& name : list_changed_names(transaction)) {
+    if (const UnixMilliseconds time_ms = read_change_time(transaction, name); time_ms != 0)
+      code.libraries.try_emplace(name, ExportedLibrary{.load_time_ms = time_ms});
+  }
+}
+
 void merge_libraries(const ExportedCode& code, TransactionRunner run_transaction) {
   std::set<std::string_view> names;
   run_transaction([&](Transaction& transaction) {
     for (const std::string& name : list_stored_libraries(transaction)) {
-      if (code.libraries.contains(name) || !follows_shard(transaction, name, code.shard_id) ||
+      const auto library = code.libraries.find(name);
+      if ((library != code.libraries.end() && !library->second.source.empty()) ||
+          !follows_shard(transaction, name, code.shard_id) ||
           reach_injection_point("bug_keep_deleted_library")) {
         continue;
       }
@@ -379,9 +428,9 @@ void merge_libraries(const ExportedCode& code, TransactionRunner run_transaction
     names = select_superseding_libraries(transaction, code);
   });
   for (const auto& entry : code.libraries) {
-    if (!names.contains(entry.first)) continue;
     run_transaction([&](Transaction& transaction) {
       const auto& [name, library] = entry;
+      if (!names.contains(name)) return merge_change_time(transaction, name, library);
       erase_library(transaction, name);
       set_metadata(transaction, kLibraryPrefix, name, library.source);
       for (const std::string& function_name : library.function_names) {

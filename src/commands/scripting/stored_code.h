@@ -68,6 +68,9 @@ void delete_stored_libraries(store::Transaction& transaction);
 // One shard gives each change its time, and the others apply it unless they have a later one. So
 // all end with the same libraries, in whichever order the changes arrive.
 
+// A shard may apply a change that takes longer than this to reach it, although a deletion follows.
+inline constexpr Duration kMaxChangeDelay = 50s;
+
 // The result is later than every change of libraries that the shard knows.
 UnixMilliseconds choose_change_time(store::Transaction& transaction);
 bool has_later_change(store::Transaction& transaction, std::string_view name,
@@ -79,6 +82,7 @@ void delete_libraries_before(store::Transaction& transaction, UnixMilliseconds t
 
 // --- Slot moves ---
 
+// Without a source, it stands for a deletion; see export_library_deletions().
 struct ExportedLibrary {
   std::string source;
   std::string sha;
@@ -100,6 +104,9 @@ struct ExportedCode {
 };
 
 ExportedCode export_code(store::Transaction& transaction, ShardId shard_id);
+// Adds the times of the recent deletions, and under the empty name that of the last flush, so that
+// the target too ignores an earlier change that arrives late. It needs ClusterVersion::k5.
+void export_library_deletions(store::Transaction& transaction, ExportedCode& code);
 
 // Leaves the shard as if it had never had a script or a library. This does not count as a flush.
 void reset_code(store::Transaction& transaction);

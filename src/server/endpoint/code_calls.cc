@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "commands/scripting/stored_code.h"
 #include "server/endpoint/reply_merging.h"
 
 namespace keelkv::server {
@@ -119,15 +120,24 @@ void start_script_show(const SharedCall& call) {
 
 // The shard of slot 0 decides the reply and the order of concurrent changes.
 void start_library_change(const SharedCall& call) {
-  call->submit_part(call->get_arguments(), {{kAllSlots}}, [call](const ShardPart& first) {
+  const MonotonicTime deadline = MonotonicClock::now() + commands::scripting::kMaxChangeDelay;
+  call->submit_part(call->get_arguments(), {{kAllSlots}}, [call, deadline](const ShardPart& first) {
     if (first.scope.value == 0) return call->finish_with_part(first);
     call->cover_slots(
         {.command = OwnedArguments(call->get_arguments()),
          .ranges = subtract_from_all_slots(first.scope.ranges),
          .value = first.scope.value,
          .continues_after_failure = true,
-         .finish = [call, reply = std::string(first.reply),
+         .finish = [call, deadline, reply = std::string(first.reply),
                     slot_count = make_slot_set(first.scope.ranges).count()](Coverage coverage) {
+           if (!coverage.failure && coverage.covered_slot_count > 0 &&
+               MonotonicClock::now() > deadline) {
+             return call->finish_with_failure(
+                 {Outcome::kUncertain,
+                  fmt::format("UNCERTAIN the command took over {} s to reach all shards, which may "
+                              "have ordered it differently, so repeat it",
+                              commands::scripting::kMaxChangeDelay / 1s)});
+           }
            coverage.covered_slot_count += slot_count;
            call->finish_write(coverage, reply);
          }});

@@ -28,7 +28,9 @@ class FeedReceiver::Feed final : private Link::Receiver {
   bool handle_item(const Item& item) override {
     switch (item.type) {
       case ItemType::kFeedData:
-        return owner_.callbacks_.handle_data(item.payload);
+        return item.session_index <= kSlotCount &&
+               (owner_.is_overtaken(shard_, open_number_, item) ||
+                owner_.callbacks_.handle_data(item.payload));
       case ItemType::kFeedHeartbeat:
         is_accepted_ = true;
         owner_.handle_heartbeat(shard_, *this, item.value);
@@ -51,6 +53,7 @@ class FeedReceiver::Feed final : private Link::Receiver {
   ShardFeeds& shard_;
   Link* link_;
   bool is_accepted_ = false;
+  const std::uint64_t open_number_ = ++owner_.open_count_;
   const StreamNumber number_;
 };
 
@@ -79,7 +82,6 @@ void FeedReceiver::update_shard(const control::ShardRoute& route, MonotonicTime 
     if (shard.feeds_by_node.contains(copy.node_name)) continue;
     if (Link* link = callbacks_.find_link(copy.node_name, route.id)) {
       shard.feeds_by_node[copy.node_name] = std::make_unique<Feed>(*this, shard, *link, route.id);
-      ++open_count_;
     }
   }
   if (is_new || route.slots.empty()) shard.heartbeat_time = now;
@@ -97,6 +99,31 @@ void FeedReceiver::handle_heartbeat(ShardFeeds& shard, const Feed& feed,
   shard.source = source;
   shard.generation = generation;
   shard.heartbeat_time = callbacks_.read_clock();
+}
+
+// `sequence` is the epoch of the sender's last commit, and 0 from release 0.5. `session_index` is
+// one more than the slot of an event, and `value` is then the ID of the sender's last move. Both
+// shards of a move record its ID, so the IDs of a slot's successive owners ascend.
+bool FeedReceiver::is_overtaken(ShardFeeds& shard, std::uint64_t feed_number, const Item& item) {
+  // An invalidation is needed however late it is.
+  if (topic_ == FeedTopic::kChangedKeys || item.sequence == 0) return false;
+  if (!try_advance(shard.epoch, feed_number, item.sequence)) return true;
+  if (item.session_index == 0) return false;
+  move_ids_by_slot_.resize(kSlotCount);
+  return !try_advance(move_ids_by_slot_[item.session_index - 1], feed_number, item.value);
+}
+
+// A forced recovery can lower both values. A feed keeps its own order, and one that was opened
+// after the change has no data from before it.
+bool FeedReceiver::try_advance(Position& position, std::uint64_t feed_number,
+                               std::uint64_t value) const {
+  if (value == position.value) return true;
+  if (value < position.value && feed_number != position.feed_number &&
+      feed_number <= position.open_count) {
+    return false;
+  }
+  position = {value, feed_number, open_count_};
+  return true;
 }
 
 bool FeedReceiver::is_complete(const control::Topology& topology) const {

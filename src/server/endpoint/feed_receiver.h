@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "control/topology.h"
 #include "server/forwarding/link.h"
@@ -41,7 +42,16 @@ class FeedReceiver {
  private:
   class Feed;
 
+  // Holds the epoch or the move ID of the last data that was delivered for a shard or a slot.
+  struct Position {
+    std::uint64_t value = 0;
+    // These are the number of that data's feed, and `open_count_` when `value` changed.
+    std::uint64_t feed_number = 0;
+    std::uint64_t open_count = 0;
+  };
+
   struct ShardFeeds {
+    Position epoch;
     std::map<std::string, std::unique_ptr<Feed>> feeds_by_node;
     // This feed has had the last heartbeat of a primary, with `generation`.
     const Feed* source = nullptr;
@@ -51,10 +61,15 @@ class FeedReceiver {
 
   void update_shard(const control::ShardRoute& route, MonotonicTime now);
   void handle_heartbeat(ShardFeeds& shard, const Feed& feed, std::uint64_t generation) const;
+  // Returns whether data of a later primary, or of a later owner of its slot, has been delivered.
+  bool is_overtaken(ShardFeeds& shard, std::uint64_t feed_number, const Item& item);
+  // Returns false if `value` precedes `position`.
+  bool try_advance(Position& position, std::uint64_t feed_number, std::uint64_t value) const;
 
   const FeedTopic topic_;
   const Callbacks callbacks_;
   std::map<ShardId, ShardFeeds> shards_;
+  std::vector<Position> move_ids_by_slot_;  // It is empty until some data has named a slot.
   std::uint64_t open_count_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "server/endpoint/feed_senders.h"
 
 #include "base/codec.h"
+#include "server/executor/message_outbox.h"
 #include "server/executor/port_executor.h"
 
 namespace keelkv::server {
@@ -32,9 +33,9 @@ class FeedSenders::Sender final : private Link::Receiver {
   }
 
   // The link also carries requests, so a slow receiver loses data, and MONITOR does so first.
-  void send_data(std::string_view payload) {
-    if (link_->has_space(topic_ == FeedTopic::kCommands ? kMaxChunkBytes : payload.size())) {
-      link_->send_item(number_, {.type = ItemType::kFeedData, .payload = payload});
+  void send_data(const Item& item) {
+    if (link_->has_space(topic_ == FeedTopic::kCommands ? kMaxChunkBytes : item.payload.size())) {
+      link_->send_item(number_, item);
     } else {
       has_gap_ = true;
     }
@@ -107,7 +108,8 @@ void FeedSenders::tick(MonotonicTime now) {
 
 void FeedSenders::send_event(const Message& event) {
   if (is_sending(FeedTopic::kKeyspaceEvents))
-    send_data(FeedTopic::kKeyspaceEvents, encode(event) + encode(event.id.value));
+    send_data(FeedTopic::kKeyspaceEvents, encode(event) + encode(event.id.value),
+              get_key_slot(get_event_key(event)));
 }
 
 void FeedSenders::send_changes(std::span<const KeyChange> changes) {
@@ -118,8 +120,17 @@ void FeedSenders::send_change_of_all_keys() {
   for (const auto& [key, sender] : get_senders(FeedTopic::kChangedKeys)) sender->begin_generation();
 }
 
-void FeedSenders::send_data(FeedTopic topic, std::string_view payload) {
-  for (const auto& [key, sender] : get_senders(topic)) sender->send_data(payload);
+// FeedReceiver::is_overtaken() uses the item's integers.
+void FeedSenders::send_data(FeedTopic topic, std::string_view payload, std::optional<Slot> slot) {
+  Item item{.type = ItemType::kFeedData, .payload = payload};
+  if (const shard::Shard* const shard = port_.find_shard()) {
+    item.sequence = shard->get_log_session().get_commit_position().epoch;
+    if (slot && shard->get_slot_ownership().is_owned(*slot)) {
+      item.session_index = *slot + 1U;
+      item.value = shard->get_slot_ownership().get_state().finished.attempt.move_id;
+    }
+  }
+  for (const auto& [key, sender] : get_senders(topic)) sender->send_data(item);
 }
 
 void FeedSenders::update_observers() {

@@ -48,7 +48,7 @@ class FeedSenders {
   using SenderMap = std::map<const Sender*, std::unique_ptr<Sender>>;
 
   SenderMap& get_senders(FeedTopic topic) { return senders_[std::to_underlying(topic)]; }
-  void send_data(FeedTopic topic, std::string_view payload);
+  void send_data(FeedTopic topic, std::string_view payload, std::optional<Slot> slot = {});
   void update_observers();
 
   PortExecutor& port_;

@@ -3,11 +3,23 @@
 #include <fmt/format.h>
 
 namespace keelkv::server {
+namespace {
+
+constexpr std::string_view kKeyspaceChannelPrefix = "__keyspace@0__:";
+
+}  // namespace
+
+std::string_view get_event_key(const Message& event) {
+  const std::string_view channel = event.channel;
+  return channel.starts_with(kKeyspaceChannelPrefix) ? channel.substr(kKeyspaceChannelPrefix.size())
+                                                     : event.payload;
+}
 
 void MessageOutbox::add_keyspace_event(std::string_view event, std::string_view key) {
   if (!subscriptions_.has_event_receivers()) return;
   if (settings_.publishes_keyspace_channel) {
-    add_message({MessageScope::kPort, fmt::format("__keyspace@0__:{}", key), std::string(event)});
+    add_message({MessageScope::kPort, fmt::format("{}{}", kKeyspaceChannelPrefix, key),
+                 std::string(event)});
   }
   if (settings_.publishes_keyevent_channel) {
     add_message({MessageScope::kPort, fmt::format("__keyevent@0__:{}", event), std::string(key)});

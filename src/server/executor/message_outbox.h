@@ -9,6 +9,9 @@
 
 namespace keelkv::server {
 
+// Returns the key of a keyspace event.
+std::string_view get_event_key(const Message& event);
+
 // Collects the messages and keyspace events of the running transaction, which are published
 // together once its reply may leave.
 class MessageOutbox {

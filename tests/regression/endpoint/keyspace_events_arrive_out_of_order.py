@@ -22,7 +22,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "keyspace events arrive out of order"
 IS_SOAK = True
 ATTEMPT_COUNT = 4
 

@@ -25,11 +25,20 @@ struct RemoteCopy {
     copy_end.deliver_items(endpoint_end);
   }
 
+  // Sends an event of slot 0, unless `move_id` is absent.
+  void send_data(std::string_view payload, Epoch epoch, std::optional<std::uint64_t> move_id = {}) {
+    endpoint_end.deliver_items(copy_end);
+    copy_end.send_item(stream_number, {ItemType::kFeedData, move_id ? 1U : 0U, epoch,
+                                       move_id.value_or(0), payload});
+    copy_end.deliver_items(endpoint_end);
+  }
+
+  FeedTopic topic = FeedTopic::kChangedKeys;
   StreamNumber stream_number = 0;
   ManualLink endpoint_end{Link::Acceptor()};
   ManualLink copy_end{[this](Link&, StreamNumber number, ShardId, const StreamRequest& request) {
     stream_number = number;
-    return request.feed_topic == FeedTopic::kChangedKeys;
+    return request.feed_topic == topic;
   }};
 };
 
@@ -106,6 +115,67 @@ TEST_F(FeedReceiverTest, SilenceIsAGapWhileItLastsAndWhenItEnds) {
   EXPECT_EQ(take_gap_count(), 1);
   copies_["a"].send_heartbeat(1);
   EXPECT_EQ(take_gap_count(), 1);
+}
+
+// Shard 0 has copies on the nodes "a" and "b", and shard 1 on "c".
+class FeedOrderTest : public testing::Test {
+ protected:
+  void open_feeds(FeedTopic topic) {
+    for (const char* node : {"a", "b", "c"}) copies_[node].topic = topic;
+    topology_.shards = {{.id = 0, .copies = {{.node_name = "a"}, {.node_name = "b"}}},
+                        {.id = 1, .copies = {{.node_name = "c"}}}};
+    receiver_.emplace(
+        topic,
+        FeedReceiver::Callbacks{
+            .find_link = [this](const std::string& node,
+                                ShardId) { return &copies_[node].endpoint_end; },
+            .read_clock = [] { return MonotonicTime(); },
+            .handle_data = [this](std::string_view payload) { return !(data_ += payload).empty(); },
+            .handle_gap = [] {}});
+    receiver_->update_feeds(topology_);
+  }
+
+  control::Topology topology_{.is_initialized = true};
+  std::map<std::string, RemoteCopy> copies_;
+  std::string data_;
+  std::optional<FeedReceiver> receiver_;
+};
+
+TEST_F(FeedOrderTest, DataOfADeposedPrimaryDoesNotFollowItsSuccessors) {
+  open_feeds(FeedTopic::kCommands);
+  copies_["a"].send_data("1", 5);
+  copies_["b"].send_data("3", 6);
+  copies_["a"].send_data("2", 5);
+  copies_["c"].send_data("x", 1);
+  copies_["a"].send_data("4", 7);
+  EXPECT_EQ(data_, "13x4");
+}
+
+TEST_F(FeedOrderTest, EventOfAMovedSlotDoesNotFollowThatOfItsNewOwner) {
+  open_feeds(FeedTopic::kKeyspaceEvents);
+  copies_["c"].send_data("2", 1, 8);
+  copies_["a"].send_data("1", 5, 0);
+  copies_["a"].send_data("x", 5);
+  copies_["a"].send_data("3", 5, 9);
+  EXPECT_EQ(data_, "2x3");
+}
+
+TEST_F(FeedOrderTest, LowerEpochIsAcceptedFromTheSameFeedANewFeedAndRelease05) {
+  open_feeds(FeedTopic::kKeyspaceEvents);
+  copies_["b"].send_data("1", 9);
+  copies_["a"].send_data("2", 0);
+  copies_["b"].send_data("3", 8);
+  copies_["a"].endpoint_end.close_streams();
+  receiver_->update_feeds(topology_);
+  copies_["a"].send_data("4", 7);
+  EXPECT_EQ(data_, "1234");
+}
+
+TEST_F(FeedOrderTest, LateInvalidationIsDelivered) {
+  open_feeds(FeedTopic::kChangedKeys);
+  copies_["b"].send_data("2", 6);
+  copies_["a"].send_data("1", 5);
+  EXPECT_EQ(data_, "21");
 }
 
 }  // namespace
