@@ -13,4 +13,4 @@ An abort in that phase lifts `LOADING` before it unlocks any slot.
 
 **Cost.** Two more requests for each slot at the start. A migration that release 0.5 has begun keeps the gap.
 
-**Test.** `migration/migration_answers_nil_before_snapshot`.
+**Tests.** `migration/slot_reads_as_empty_before_snapshot`, and in `make soak` `migration/migration_answers_nil_before_snapshot`, whose export fails only after 60 s.

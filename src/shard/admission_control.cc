@@ -195,9 +195,7 @@ void AdmissionControl::pause_other_writers(const ReplyGate& gate, Slot slot, Dur
 
 bool AdmissionControl::wait_for_exclusive_writer(ReplyGate& gate, const Operation& request) {
   if (context_.now >= pause_end_time_) exclusive_writer_ = nullptr;
-  if (exclusive_writer_ == nullptr || exclusive_writer_ == &gate ||
-      request.access != Access::kWrite || !request.slot || !exclusive_slots_[*request.slot])
-    return false;
+  if (!is_paused_by_other_writer(gate, request)) return false;
   context_.tracker->wait_for_state_change(gate.admission_waiter_);
   return true;
 }

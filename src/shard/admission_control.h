@@ -79,6 +79,12 @@ class AdmissionControl {
   // Makes the writes of other gates to `slot` wait for `duration`. With 0, they continue. A call
   // has no effect if it would pause writes for more than half of the time.
   void pause_other_writers(const ReplyGate& gate, Slot slot, Duration duration);
+  // Returns whether that pause applies. A write without a slot may have keys of any.
+  bool is_paused_by_other_writer(const ReplyGate& gate, const Operation& request) const {
+    return exclusive_writer_ != nullptr && exclusive_writer_ != &gate &&
+           context_.now < pause_end_time_ && request.access == Access::kWrite &&
+           (!request.slot || exclusive_slots_[*request.slot]);
+  }
 
   // Both make requests wait for a slot move, until the next call lifts the pause.
   void pause_writes(const SlotSet& slots);

@@ -32,8 +32,11 @@ void shorten_receipt(const ShardContext& context, std::string_view effects, std:
 
 Admission CommandRunner::admit_script_command(const Operation& request) {
   if (request.slot && !context_.slots.is_owned(*request.slot)) return Admission::kSlotMoved;
+  // The pause can end before an offloaded request does, which then could not wait for it.
+  const bool is_paused = command_transaction_ != nullptr && !context_.is_offloaded() &&
+                         admission_.is_paused_by_other_writer(*command_gate_, request);
   if (context_.role != Role::kPrimary ||
-      context_.slots.is_admitted(request.slot, request.access == Access::kWrite)) {
+      (!is_paused && context_.slots.is_admitted(request.slot, request.access == Access::kWrite))) {
     return Admission::kExecute;
   }
   reach_injection_point("shard_script_postponed");
@@ -70,6 +73,7 @@ store::Transaction& CommandRunner::begin_command(ReplyGate& gate, const Operatio
     bounds = &tighter_bounds.emplace(
         gate.time_wait_.tighten_bounds(context_.time_bounds, context_.time));
   }
+  command_gate_ = &gate;
   command_transaction_ = &context_.database->begin({.mode = mode,
                                                     .now_ms = context_.time.now_ms,
                                                     .lsn = context_.session->get_last_lsn() + 1,

@@ -11,7 +11,8 @@ namespace keelkv::shard {
 // Runs the transactions of admitted requests, logs their writes and gates their replies.
 class CommandRunner {
  public:
-  explicit CommandRunner(ShardContext& context) : context_(context) {}
+  CommandRunner(ShardContext& context, const AdmissionControl& admission)
+      : context_(context), admission_(admission) {}
 
   // Works like Shard::execute(), but sets the fields of a default `dependency`. Copying a result
   // would wait for those stores, and so for the earlier ones into the reply buffer, which miss the
@@ -55,6 +56,8 @@ class CommandRunner {
 
  private:
   ShardContext& context_;
+  const AdmissionControl& admission_;
+  const ReplyGate* command_gate_ = nullptr;  // It is that of `command_transaction_`.
   std::optional<Operation> postponed_request_;
   store::Transaction* command_transaction_ = nullptr;  // This is null outside execute().
   std::string record_buffer_;                          // This joins a receipt and its effects.

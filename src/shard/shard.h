@@ -178,9 +178,9 @@ class Shard final {
  private:
   // Each part uses only those before it.
   ShardContext context_;
-  CommandRunner commands_{context_};
   ForkCoordinator forks_{context_};
   AdmissionControl admission_{context_, forks_};
+  CommandRunner commands_{context_, admission_};
   MoveCoordinator moves_{context_, admission_, forks_};
   SlowCommandRunner slow_commands_{context_, commands_, forks_, moves_.get_source()};
   EntryReplayer replayer_{forks_, context_.divergence, *context_.outcomes};
