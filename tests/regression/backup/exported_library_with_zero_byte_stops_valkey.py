@@ -21,7 +21,6 @@ from regression.scenario import (
 )
 from regression.support.valkey_loader import load_into_valkey
 
-IS_SOAK = True
 SEPARATOR = "\\0" if IS_CONTROL else "\0"
 SOURCE = (
     "#!lua name=names\nredis.register_function('join', function(keys, args) return"

@@ -28,7 +28,6 @@ from regression.support.operator_helpers import (
     start_process,
 )
 
-IS_SOAK = True
 LIFETIME_MS = 12_000
 MARGIN_S = 2
 

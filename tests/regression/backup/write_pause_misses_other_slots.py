@@ -1,8 +1,8 @@
 """IFWATCHED with PAUSE holds back every other client's write to its slot, or a repair can starve.
 
 1. On a direct address, a refused IFWATCHED pauses the writes to a key's slot.
-2. Another client writes that key through an endpoint: as a later key of an MSET, or as an undeclared
-   key of a script. The cluster has one shard, and then two. The control uses SET.
+2. Another client writes that key through an endpoint: as a later key of an MSET, or as an
+   undeclared key of a script. The cluster has one shard, and then two. The control uses SET.
 3. The first client reads the key during its pause. It must not have changed.
 """
 
@@ -16,7 +16,6 @@ from regression.support.endpoint_helpers import (
     get_endpoint,
 )
 
-IS_SOAK = True
 PAUSE_S = 0.5
 KEY, FIRST_KEY, OTHER_SHARD_KEY = find_tag(200, 299), find_tag(100, 199), find_tag(9000, 9099)
 WRITES = {

@@ -27,7 +27,6 @@ from regression.scenario import (
     wait_until,
 )
 
-IS_SOAK = True
 LIBRARY = "#!lua name=rewards\nredis.register_function('grant', function() return 'granted' end)"
 TAGS = [find_tag(first, first + 1023) for first in range(0, SLOT_COUNT, 1024)]
 

@@ -22,7 +22,6 @@ from regression.scenario import (
     wait_until,
 )
 
-IS_SOAK = True
 ATTEMPT_COUNT = 4
 
 

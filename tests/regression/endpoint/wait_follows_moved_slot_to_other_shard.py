@@ -21,7 +21,6 @@ from regression.support.endpoint_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, SetupError, run_main
 
-IS_SOAK = True
 KEY = find_tag(1, 63)
 MOVED_SLOT = 5000 if IS_CONTROL else 0
 ROUND_COUNT = 5

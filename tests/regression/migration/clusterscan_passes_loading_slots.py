@@ -9,8 +9,6 @@ Control: the client uses SCAN.
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 from regression.support.operator_helpers import CLUSTER_ENDPOINT, SourceCluster, call_once
 
-IS_SOAK = True
-
 
 def main():
     command = "SCAN" if IS_CONTROL else "CLUSTERSCAN"

@@ -11,8 +11,6 @@ Control: the key of the loading slot is the first argument.
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 from regression.support.operator_helpers import STANDALONE_ENDPOINT, SourceCluster, call_once
 
-IS_SOAK = True
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster, SourceCluster(cluster.directory) as source:

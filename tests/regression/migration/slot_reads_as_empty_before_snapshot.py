@@ -13,8 +13,6 @@ from regression.support.operator_helpers import (
     call_once,
 )
 
-IS_SOAK = True
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster, SourceCluster(cluster.directory) as source:
