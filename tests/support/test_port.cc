@@ -37,6 +37,8 @@ const commands::CommandTable& get_command_table() {
     std::vector rows{make_session_row<execute_ping>("ping", 1, 0, 0),
                      make_session_row<execute_publish>("publish", 3, 0, 0),
                      make_session_row<execute_readonly>("readonly", 1, commands::kNoScript, 0)};
+    // Only a ScriptedStream answers this.
+    rows.push_back(commands::RowFactory{}("wait", 3, 0, commands::kNoKeys, execute_without_reply));
     std::ranges::copy(get_transaction_commands(), std::back_inserter(rows));
     std::ranges::copy(get_migration_commands(), std::back_inserter(rows));
     std::ranges::copy(cross_shard::get_home_commands(), std::back_inserter(rows));

@@ -135,6 +135,7 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
   std::vector<std::string_view> written_keys;
   bool deletes_all_keys = false;
   bool has_unlisted_writes = false;
+  bool has_script = false;
   std::size_t key_bytes = 0;
   const auto add_command = [&](const CommandSpec& command, Arguments words) {
     const bool reads =
@@ -143,6 +144,7 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
     if ((!reads && !writes) || command.has_flag(commands::kChannelKeys) || !may_run(command, words))
       return;
     must_invalidate_all_ |= reads && has_key_pattern(command, words);
+    has_script |= reads && is_script(command);
     deletes_all_keys |= is_flush_command(command);
     for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(command, words)) {
       key_bytes += kKeyOverheadBytes + words[index].size();
@@ -171,8 +173,25 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
   if (options_.redirect_id != 0)
     get_request_keys(count_forwarded_requests(client_))
         .keys.assign(read_keys.begin(), read_keys.end());
-  for (const std::string_view key : read_keys) registry_.add_key(key, id_);
+  register_keys(read_keys, has_script);
   must_invalidate_all_ |= key_bytes > kMaxRequestKeyBytes;
+}
+
+// An unanswered script may have read one of these keys before a change that has been reported.
+void ClientTracker::register_keys(std::span<const std::string_view> keys, bool has_script) {
+  const std::uint64_t number = forwarded_reply_count_ + count_forwarded_requests(client_);
+  const bool follows_script = std::min(script_end_number_, number) > forwarded_reply_count_;
+  if (!follows_script) {
+    late_keys_.clear();
+  } else if (late_keys_.size() > late_key_limit_) {
+    std::erase_if(late_keys_,
+                  [this](const auto& entry) { return entry.second <= forwarded_reply_count_; });
+    late_key_limit_ = 2 * late_keys_.size();
+  }
+  for (const std::string_view key : keys) {
+    if (registry_.add_key(key, id_) && follows_script) late_keys_[std::string(key)] = number;
+  }
+  if (has_script) script_end_number_ = number + 1;
 }
 
 void ClientTracker::finish_request(std::size_t reply_begin) {
@@ -190,11 +209,15 @@ void ClientTracker::finish_request(std::size_t reply_begin) {
   if (std::exchange(must_invalidate_all_, false)) send_invalidation(std::nullopt);
 }
 
-void ClientTracker::add_script_reads(const ScriptReads& reads, bool may_have_changed) {
+void ClientTracker::add_script_reads(const ScriptReads& reads, bool may_have_changed,
+                                     std::size_t request_index) {
   if (reads.is_incomplete()) return send_invalidation(std::nullopt);
   std::vector<std::string_view> uncertain_keys;
   for (const std::string& key : reads.keys) {
-    if (registry_.add_key(key, id_) && may_have_changed) uncertain_keys.push_back(key);
+    const auto late_key = late_keys_.find(key);
+    const bool is_late =
+        late_key != late_keys_.end() && late_key->second > forwarded_reply_count_ + request_index;
+    if ((registry_.add_key(key, id_) || is_late) && may_have_changed) uncertain_keys.push_back(key);
   }
   if (!uncertain_keys.empty()) send_invalidation(uncertain_keys);
 }

@@ -55,8 +55,9 @@ class ClientTracker {
   // Returns whether the reads of the last request that has begun are tracked.
   bool is_request_cached() const { return is_request_cached_; }
   // If `may_have_changed`, the port may have reported a later change of the keys already.
-  void add_script_reads(const ScriptReads& reads, bool may_have_changed);
   // `request_index` counts the unanswered forwarded requests ahead of the script's.
+  void add_script_reads(const ScriptReads& reads, bool may_have_changed,
+                        std::size_t request_index = 0);
   void add_script_writes(const ScriptReads& reads, std::size_t request_index);
   void forget_script_writes();
   // The client's current request has blocked on this node.
@@ -79,6 +80,7 @@ class ClientTracker {
   ScriptReads& get_request_keys(std::size_t request_index) {
     return request_keys_[forwarded_reply_count_ + request_index];
   }
+  void register_keys(std::span<const std::string_view> keys, bool has_script);
   // Handles the `request_keys_` of the request whose reply begins at `reply_begin` of the output.
   void invalidate_before_reply(std::size_t reply_begin);
   // Sends the message if there is a REDIRECT. Returns the bytes for the client's own connection.
@@ -104,6 +106,11 @@ class ClientTracker {
   // Holds the script writes of each unanswered request, and with REDIRECT its reads. The key is the
   // value of `forwarded_reply_count_` at its reply.
   std::map<std::uint64_t, ScriptReads> request_keys_;
+  // Numbered likewise, this follows the last request with a tracked script.
+  std::uint64_t script_end_number_ = 0;
+  // Has the keys that were registered behind an unanswered script, with their requests' numbers.
+  std::map<std::string, std::uint64_t, std::less<>> late_keys_;
+  std::size_t late_key_limit_ = 0;  // Beyond this size, the answered ones are erased.
 };
 
 }  // namespace keelkv::server

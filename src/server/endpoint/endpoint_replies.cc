@@ -226,7 +226,7 @@ void EndpointChannel::add_script_reads(std::size_t index, const ScriptReads& rea
   tracker->add_script_writes(reads, index);
   if (requests_[index].has_tracked_script) {
     requests_[index].has_script_keys = true;
-    tracker->add_script_reads(reads, /*may_have_changed=*/true);
+    tracker->add_script_reads(reads, /*may_have_changed=*/true, index);
   }
 }
 

@@ -315,7 +315,7 @@ std::optional<Dispatch> EndpointSession::check_unusual_request(ClientRequest& re
       ((relayed.flags & kHasLostWatch) != 0 ||
        ((relayed.flags & kFollowsWatch) != 0 && get_watches().is_empty())) &&
       !reach_injection_point("bug_forget_lost_endpoint_watch")) {
-    get_watches().invalidate();
+    get_watches().lose_keys();
   }
   if ((context_->fields.session_flags & kNeedsExpiry) != 0) start_expiry_count();
   return std::nullopt;

@@ -46,11 +46,11 @@ void WatchSet::add_key(std::string_view key, bool key_exists) {
 
 bool WatchSet::is_key_unchanged(std::string_view key) const {
   const auto entry = registry_.watches_.find({key, client_id_});
-  return entry != registry_.watches_.end() && !entry->second.has_shard_changed;
+  return !has_lost_keys_ && entry != registry_.watches_.end() && !entry->second.has_shard_changed;
 }
 
 void WatchSet::clear() {
-  is_invalid_ = false;
+  is_invalid_ = has_lost_keys_ = false;
   if (is_empty()) return;
   for (const std::string& key : keys_) registry_.watches_.erase({key, client_id_});
   keys_.clear();

@@ -54,6 +54,9 @@ class WatchSet {
   std::size_t get_memory_bytes() const { return memory_bytes_; }
 
   void invalidate() { is_invalid_ = true; }
+  // The client has watched keys in an earlier session. Any of them may have changed, also one that
+  // it watches again.
+  void lose_keys() { is_invalid_ = has_lost_keys_ = true; }
   bool is_invalid() const { return is_invalid_; }
   // Returns whether `key` is watched, and has seen no write and no record_shard_change() since.
   // The other keys of this set do not matter.
@@ -67,6 +70,7 @@ class WatchSet {
  private:
   std::size_t memory_bytes_ = 0;
   bool is_invalid_ = false;
+  bool has_lost_keys_ = false;
   bool ignores_writes_ = false;
   WatchRegistry& registry_;
   const std::uint64_t client_id_;

@@ -145,7 +145,7 @@ bool ForwardedClient::apply_state(const Item& item) {
   reports_failures_ = (item.value & kNeedsFailures) != 0;
   set_view(state->view);
   get_info().address = std::move(state->address);
-  if (state->has_lost_watch) get_watches().invalidate();
+  if (state->has_lost_watch) get_watches().lose_keys();
   return true;
 }
 

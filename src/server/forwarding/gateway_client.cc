@@ -440,7 +440,8 @@ bool GatewayClient::handle_script_reads(const Item& item) {
   tracker->add_script_writes(*reads, item.sequence - first_sequence_);
   if (requests_[item.sequence - first_sequence_].has_tracked_script) {
     const Lsn reported_lsn = client_.get_port_executor().find_shard()->get_committed_state_lsn();
-    tracker->add_script_reads(*reads, /*may_have_changed=*/reported_lsn > item.value);
+    tracker->add_script_reads(*reads, /*may_have_changed=*/reported_lsn > item.value,
+                              item.sequence - first_sequence_);
   }
   return true;
 }
