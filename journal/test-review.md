@@ -411,3 +411,35 @@ Another independent model reviewer read these.
 | `RequestThatTwoStoppedNodesHadIsNotResent` became one test for writes and one for reads | As strict for [the new rule](pop-in-two-failovers.md) | A write has the old assertions after a third stopped node |
 | The search for `bug_accept_older_path` starts at seed 2 | As strict | In seed 1 that bug now fails a `KEELKV_CHECK`, which aborts the search: the older recorder keeps its permit to write. Seed 1 passes without the bug. |
 | The router's pipeline of large reads and writes has a second form | Stricter | No test covers the backpressure on a client that does read. |
+
+## The edits after d5dd9fa5
+
+A model reviewer who wrote none of them read each edit of an existing test, model and build script, and ran nothing. Files that only gained tests or followed an interface are not listed.
+
+| Edit | Verdict | Why |
+|---|---|---|
+| The simulator's endpoint clients accept the `OOM` for unacknowledged replies | **Weaker** | Only the scenario with tables of 2 KiB needs that, but every scenario accepts it, also for clients that must get no error. It can hide a wrong refusal. |
+| `test_large_forwarded_requests.py` has a silence timeout of an hour | **Weaker** | On a loaded machine, a default router resent a request of 100 MiB, and the write before it got `UNCERTAIN`. That is a known issue without an expected failure. |
+| `client_kill_addr_closes_clients_of_other_routers` gives its routers two IP addresses | **Weaker** | That matches its description of two machines. The original form, with two routers on one machine, [still fails](client-kill-through-routers.md). |
+| `full_endpoint_node_loses_popped_element` and `pops_cannot_drain_full_disks` must pass, but are soak tests | Stricter, but **no longer in CI** | Both were expected failures there. Their steps are unchanged. |
+| The slot checker has up to 30 runs of 10 s to find a deliberate bug, instead of one of 30 s | **Weaker** | A workload that has become ten times less sensitive still passes. The runs without a bug are unchanged, and the simulator searches for both bugs. |
+| Three deliberate bugs of `test_partitions.py` get exact requests under a lease of 2 s | Stricter on the checker, **weaker** on the workload | The checker must name the key, but no test shows that the recorder's random load finds them on real processes. The simulator searches for all three. |
+| Its stale replica comes from deliberate bugs, and its wait for writes follows the primary | As strict | The expected error and the 1,000 writes are the same. |
+| The migration's comparison stops the import at a resumable checkpoint, and its deliberate bug has fixed writes | As strict on results, **weaker** in coverage | The old test forbade a documented reload, and accepted an unrelated error. The first stop no longer hits a lagging import, and no test shows that the random histories find the bug. |
+| `bug_trust_restarted_tie_breaker` is searched by `BypassFaults` | As strict | The bound is still 1,000 seeds, and `UnreachableSiteFaults` is unchanged. That workload no longer finds the bug within the bound. The three new start seeds only order the search. |
+| Tests in which two sites served after all processes were killed now require the wait | Follows the [withdrawn promise](witness-hides-restored-machine.md) | They require every write once the third site returns. The test of unusable witness files starts the third log node, and `rebooted_member_quarantines_kept_writes` keeps two log nodes running. |
+| The two tests that asserted the loss after a revert require the write; `reverted_members.pml` covers every revert that restarts the process | Stricter | The deleted deliberate bugs and assertions belonged to the removed rule. The model checks no election after a forced recovery that follows the revert. |
+| `outcomes.pml` has wide requests | Stricter | Without `WIDE_REQUESTS`, its conditions are the same. |
+| `OriginThatNeverAcknowledgesIsForgottenWithoutHarmToOthers` requires a refusal and the stored replies | Stricter | It had required their loss. The final bound on the table is unchanged. |
+| `test_reply_above_the_record_limit_is_refused_unexecuted` has a `script_timeout` of 20 s | As strict | It requires the same error text and an unchanged list. It no longer notices a slow script. |
+| `test_uncommitted_write_invalidates_nothing` pauses two log nodes | Stricter | The old bound of 50 ms remains as its own test. |
+| `test_clients_get_no_error_while_a_node_fails` waits until the relay is in use | Stricter | A pause must also cause a resend. |
+| `test_request_that_does_not_fit_is_refused` no longer requires a reset | As strict | It requires `OOM`, the close and the same peak memory. |
+| `EndpointOfAnotherClusterIsNotUsed` changes the clusters after the start; `router_stays_on_another_cluster` has a silence timeout of 10 s | As strict | Addresses that disagree at a first start are now an error, with its own tests. The script's fault is a kill, which needs no timeout. |
+| `test_upgrade.py` and `test_released_formats.py` also start from 0.5.0 | Stricter | Every case for 0.4.0 remains. |
+| Machine images wait for the node's own proof, and restore it without a truncation | As strict | They could take another node's proof before. |
+| `large_command_across_shards_stops_shard` also fails on a refused write | Stricter | The ratio is unchanged. |
+| `make test` leaves out the scripts with `IS_SOAK` | As strict, except for the two above | All others with that mark are new. |
+
+`docs/developers/guarantees.md` withdraws the promise that two sites serve after all processes were killed. The next row has lost the same rule, and has the wording of 0.4.0 again:
+while a site is down, a shard also waits if one log process restarts together with all its data nodes. No other line promises less.
