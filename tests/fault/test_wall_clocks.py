@@ -3,10 +3,11 @@
 import os
 import signal
 import time
+from contextlib import nullcontext
 
 import pytest
 
-from harness import Connection, ReplyError, wait_until
+from harness import SITES, Connection, ReplyError, wait_until
 from harness.metrics import get_metrics_address, read_metrics
 from harness.paths import KEELKV_INSTRUMENTED
 
@@ -15,10 +16,6 @@ pytestmark = pytest.mark.prefers_memory
 HOUR_S = 3600
 # Covers rounding, and the delay of a clock sample on a busy machine.
 CLOCK_ERROR_MS = 1000
-SHORT_DEADLINE_BUG = {
-    "executable": KEELKV_INSTRUMENTED,
-    "environment": {"KEELKV_ENABLE": "bug_keep_short_deadlines"},
-}
 
 
 def read_time_ms():
@@ -100,7 +97,7 @@ def test_key_expires_at_its_deadline_whatever_the_primary_clock_shows(cluster, f
         assert primary.execute("GET", "lock") is None
 
 
-def create_suspender(cluster):
+def create_suspender(cluster, missed_s=0.12):
     """Returns a function that suspends the machine of the current primary."""
     node = cluster.wait_for_primary()["node"]
     clocks = cluster.get_clocks(node)
@@ -108,9 +105,9 @@ def create_suspender(cluster):
 
     def suspend():
         os.kill(pid, signal.SIGSTOP)
-        time.sleep(0.13)
-        clocks.wall.shift_by(-0.12)
-        clocks.elapsed.shift_by(-0.12)
+        time.sleep(missed_s + 0.01)
+        clocks.wall.shift_by(-missed_s)
+        clocks.elapsed.shift_by(-missed_s)
         os.kill(pid, signal.SIGCONT)
 
     return suspend
@@ -121,7 +118,12 @@ def suspend_primary(cluster):
     return create_suspender(cluster)
 
 
-def check_lifetimes_after_suspension(cluster, suspend_primary):
+def execute_in_turn(client, writes):
+    for write in writes:
+        client.execute(*write)
+
+
+def check_lifetimes_after_suspension(cluster, suspend_primary, execute_writes=execute_in_turn):
     lifetime_ms = 1_800_000
     writes = [
         ("SET", "{a}session", 1, "PX", lifetime_ms),
@@ -143,8 +145,7 @@ def check_lifetimes_after_suspension(cluster, suspend_primary):
         time.sleep(1)
         suspend_primary()
         min_deadline_ms = read_time_ms() + lifetime_ms - 3
-        for write in writes:
-            client.execute(*write)
+        execute_writes(client, writes)
         wait_until(lambda: min(read_deadlines()) >= min_deadline_ms, "no deadline is early", 10)
         assert client.execute("PEXPIRETIME", "{a}earlier") == earlier_deadline_ms
 
@@ -154,14 +155,39 @@ def test_long_lifetimes_that_follow_a_suspension_are_not_shortened(cluster, susp
 
 
 @pytest.mark.soak
-def test_lifetime_check_catches_deliberate_bug(start_cluster):
-    with pytest.raises(TimeoutError, match="no deadline is early"):
-        # A clock sample can arrive before the writes, which then need no extension. Each attempt
-        # needs a new cluster: the shard's time ignores a clock that is already behind.
-        for _ in range(20):
-            cluster = start_cluster(has_clock_shim=True, **SHORT_DEADLINE_BUG)
-            check_lifetimes_after_suspension(cluster, create_suspender(cluster))
-            cluster.stop_cluster()
+@pytest.mark.parametrize("bug", ["bug_keep_short_deadlines", ""])
+def test_lifetime_check_catches_deliberate_bug(start_cluster, bug):
+    """The log nodes are paused, because writes that follow a clock sample need no extension."""
+    cluster = start_cluster(
+        has_clock_shim=True,
+        executable=KEELKV_INSTRUMENTED,
+        environment={"KEELKV_ENABLE": bug},
+        settings={"log.lease_duration": "10s", "server.write_timeout": "20s"},
+    )
+    # The writes must execute within missed_s. A primary that has missed 1 s steps down.
+    suspend_primary = create_suspender(cluster, missed_s=0.8)
+    log_nodes = [f"log-{site}1" for site in SITES]
+
+    def suspend_without_samples():
+        cluster.pause_nodes(*log_nodes)
+        suspend_primary()
+
+    def execute_before_sample(_client, writes):
+        for write in writes:
+            writer.send_command(*write)
+        last_command = f"cmdstat_{writes[-1][0].lower()}:"
+        wait_until(
+            lambda: last_command in observer.execute("INFO", "commandstats"), "the writes execute"
+        )
+        cluster.resume_nodes(*log_nodes)
+        assert [writer.read_reply() for _ in writes] == ["OK", 1, 1, 1]
+
+    with (
+        cluster.connect_to_primary() as writer,
+        cluster.connect_to_primary() as observer,
+        pytest.raises(TimeoutError, match="no deadline is early") if bug else nullcontext(),
+    ):
+        check_lifetimes_after_suspension(cluster, suspend_without_samples, execute_before_sample)
 
 
 def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster, suspend_primary):
