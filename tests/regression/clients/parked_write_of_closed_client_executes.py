@@ -22,7 +22,6 @@ from regression.scenario import (
 )
 from regression.support.router_helpers import RouterProcess, call_checked, get_endpoint
 
-IS_SOAK = True
 OPTIONS = ("--set", "server.script_timeout=120s", "--set", "server.write_timeout=60s")
 CLIENT_TIMEOUT_S = 0.5
 

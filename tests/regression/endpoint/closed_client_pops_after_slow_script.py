@@ -25,7 +25,6 @@ from regression.scenario import (
     wait_until,
 )
 
-IS_SOAK = True
 SCRIPT = "for index = 1, 1e9 do end return redis.call('RPUSH', KEYS[1], 'job')"
 QUEUES = ("queue:client", "queue:script")
 TIMEOUT_OPTIONS = ("--set", "server.script_timeout=60s", "--set", "server.write_timeout=60s")

@@ -20,7 +20,6 @@ from regression.scenario import (
     run_main,
 )
 
-IS_SOAK = True
 CLIENT_SOURCE = """
 const { once } = require("events");
 const [host, port] = process.argv[1].split(":");

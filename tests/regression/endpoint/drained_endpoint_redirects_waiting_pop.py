@@ -22,7 +22,6 @@ from regression.scenario import (
     wait_until,
 )
 
-IS_SOAK = True
 POP = ("BLPOP", "queue", 6)
 CLIENT_TIMEOUT_S = 6.5
 

@@ -16,7 +16,6 @@ from regression.support.endpoint_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, SetupError, run_main
 
-IS_SOAK = True
 SCRIPT = "return redis.call('DEL', ARGV[1])"
 # A round misses the trigger if the gateway changes its route before the pipeline is sent.
 ROUND_COUNT = 5

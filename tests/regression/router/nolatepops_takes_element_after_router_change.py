@@ -28,7 +28,6 @@ from regression.support.router_helpers import (
     suspend_process,
 )
 
-IS_SOAK = True
 POP_TIMEOUT_S = 2
 
 

@@ -19,7 +19,6 @@ from regression.support.router_helpers import (
     get_endpoint,
 )
 
-IS_SOAK = True
 SCRIPT = "return 1"
 
 

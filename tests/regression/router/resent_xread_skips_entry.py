@@ -30,7 +30,6 @@ from regression.support.router_helpers import (
     suspend_process,
 )
 
-IS_SOAK = True
 ENDPOINT_NODE = "data-b2"
 
 
