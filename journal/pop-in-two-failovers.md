@@ -16,11 +16,10 @@ With an element of 36 MB, whose size only widens the window, that happened in 4 
 **Tests.** `clients/pop_in_two_failovers_loses_element` lost the element in 6 of 6 runs before, and in none of 8 afterwards. `test_request_that_crashes_each_primary_leaves_one_copy` is unchanged.
 The unit test of the old rule now expects the flag after two stopped nodes, and the failure after three. Requests across shards have no test of their own for this.
 
-**Cost.** The third node now parses the request and queues a block's commands, so a crash in those steps could reach the last copy.
+A later change sends `PING` with that flag in place of the request. It can crash nothing, so the endpoint now seeks the receipt on any number of nodes until the timeout. The unit test expects that after three stopped nodes too.
 
 ## What remains
 
-A request whose receipt is out of reach still ends as `UNCERTAIN`: after `server.write_timeout`, because every request gets a reply within a stated time, or after a third stopped node.
-A site address keeps the old rule, because its protocol is shared with release 0.4.
+A pop that does not block still ends as `UNCERTAIN` after `server.write_timeout`, because it is [promised a reply by then](blocking-pop-times-out.md#what-remains).
 
-**Review.** An independent model reviewer found the fix correct, and none of these cases a proved limit. Seeking the receipt on further nodes until the timeout was not tried, nor the same flag on site addresses behind cluster version 4.
+By the code, a site address needs no such flag. Its gateway reads the receipts from its own copy's log, and gives a request up only after the next fence has shown that it has none. No test has tried that with two crashes.

@@ -19,4 +19,5 @@ So one [format](../docs/contributors/formats/records.md#abridged-receipts) serve
 **Cost.** A new record type, from cluster version 5 on. Until the upgrade is finalized, pops log their elements. A replica applies such a record outside its batch; that was not measured.
 A record with several effects, as of a block with two pops, still logs its elements, and so do `SPOP` and `HGETDEL`.
 
-**Tests.** `disk_space/pops_cannot_drain_full_disks`, and `ReplicaRestoresTheRemovedElementsThatFullDisksDoNotLog`. Some simulator seeds abridge every receipt, and find `bug_skip_abridged_receipt`.
+**Tests.** With one shard on disks of 256 MiB, 126 of 129 elements of 900 kB stayed before the fix, and none of 130 afterwards. With 5 MB through a site address, it was 37 of 37 and none of 33.
+`disk_space/pops_cannot_drain_full_disks`, and `ReplicaRestoresTheRemovedElementsThatFullDisksDoNotLog`. Some simulator seeds abridge every receipt, and find `bug_skip_abridged_receipt`.

@@ -13,8 +13,18 @@
 | An equal share for each shard, from the free memory of its fullest copy | Chosen. The primary knows that already. |
 
 **Fix.** A write with a reply above 256 bytes waits while its shard has used its [share](../docs/contributors/formats/outcomes.md#limits). A full node keeps a share of 1% of `max_memory`, so its queues can be drained.
-Origins without a stream may have a second share, so that one crash stops nothing. While space is short, they expire after 10 times `write_timeout`, long after their requests have timed out.
+Origins without a stream may have a second share, so that one crash stops nothing.
 A router acknowledges at its exit, and the endpoint passes that on when the link ends. An endpoint sends its list of pending stamps after 32 replies, and keeps sending it while a router's client has yet to read a large reply.
+
+A second tester broke the first version in three ways.
+
+| Mistake | Effect | Now |
+|---|---|---|
+| While space was short, origins without a stream expired after 10 times `write_timeout`. | A node that paused for 20 s lost 12 of 12 blocked pops, which have no timeout (`endpoint/paused_endpoint_loses_blocked_pops`). | No shortage shortens the five minutes. |
+| One reply could exceed both shares. | A crashed router with a pop of 20 MB stalled the shard's other pops for 15 s (`router/crashed_router_stalls_pops_of_shard`). | Large replies count only for each other. |
+| A hung router keeps its stream, and could keep the whole share. | Other clients' pops got `OOM` after 30 s (`router/hung_router_stops_pops_of_shard`). | The largest other origin does not count. |
+
+Several origins that hang or crash with a share each can still make writes with large replies wait and get `OOM`, until they return or expire.
 
 **Cost.** On a full node with many shards, a shard stores only 256 KiB at a time, so large pops and `GETEX` proceed at the pace of the acknowledgements. Replies of up to 256 bytes count toward the share, but only the table's own limit refuses them.
 

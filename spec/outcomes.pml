@@ -29,6 +29,7 @@ typedef Log {
   byte floors[2];      /* Each slot has one. It starts as the horizon at the entry's creation. */
   byte horizon;        /* The highest stamp of any entry that has expired. */
   byte receipts;
+  byte omitted;        /* These receipts have come with another slot, and lack their replies. */
   byte carried         /* The requests without a record whose replies are in receipts. */
 };
 
@@ -117,6 +118,7 @@ inline copy_log(target, source) {
   target.floors[1] = source.floors[1];
   target.horizon = source.horizon;
   target.receipts = source.receipts;
+  target.omitted = source.omitted;
   target.carried = source.carried
 }
 
@@ -139,7 +141,7 @@ inline answer_client() {
      unapplied_replies = unapplied_replies | BIT(request)
   :: else
   fi;
-#if !defined(DENIALS) && !defined(LARGE_REPLIES)
+#if !defined(DENIALS) && !defined(LARGE_REPLIES) && !defined(FULL_TABLE)
   assert(outcome != REFUSED || expiry_count > 0);
 #endif
   assert(outcome != UNCERTAIN || expiry_count > 0 || CONTAINS(timed_out, request));
@@ -160,7 +162,11 @@ inline time_out_in_router() {
   answered = answered | BIT(request)
 }
 
+/* The endpoint's last acknowledgement is the last one that it got from the router. */
 inline change_endpoint() {
+#ifdef BUG_ACKNOWLEDGE_ALL_WHEN_LINK_ENDS
+  E.acknowledged = E.received;
+#endif
   generation++;
   E.received = BEFORE(issued_count) & ~answered;
   E.resent = E.received;
@@ -298,6 +304,13 @@ inline log_fence() {
 #define LATER_REQUESTS (ORDERED_WITH(request) & ~BEFORE(request))
 #endif
 
+#ifdef FULL_TABLE
+/* The table has space for one receipt. */
+#define IS_FULL (L.receipts != 0)
+#else
+#define IS_FULL false
+#endif
+
 /* `result` is what executing the request would give. */
 inline execute_request(result, can_carry) {
   request_set = CONFLICTING(request) & ~BEFORE(request + 1);
@@ -308,7 +321,11 @@ inline execute_request(result, can_carry) {
   :: result == LOGGED ->
      assert(!CONTAINS(APPLIED | unapplied_replies, request));
      L.applied = L.applied | BIT(request);
+#ifdef BUG_OMIT_RECEIPT_IN_FULL_TABLE
+     L.receipts = L.receipts | (IS_FULL -> 0 : BIT(request));
+#else
      L.receipts = L.receipts | BIT(request);
+#endif
      L.highest_stamp = MAX(L.highest_stamp, request + 1);
 #ifndef BUG_CARRY_NO_REPLY
      L.carried = L.carried | (can_carry -> P.unlogged & FOLLOWED_REQUESTS : 0)
@@ -319,7 +336,8 @@ inline execute_request(result, can_carry) {
 
 inline answer_request(result, can_carry) {
   if
-  :: IS_RESEND && CONTAINS(C.receipts, request) -> outcome = LOGGED
+  :: IS_RESEND && CONTAINS(C.receipts, request) ->
+     outcome = (CONTAINS(C.omitted, request) -> UNCERTAIN : LOGGED)
   :: IS_RESEND && CONTAINS(C.carried & ~C.receipts, request) -> outcome = UNLOGGED
   :: else ->
      if
@@ -331,7 +349,11 @@ inline answer_request(result, can_carry) {
 #endif
      :: request >= L.floors[SLOT_OF(request)] && IS_RESEND && (C.receipts & LATER_REQUESTS) != 0 ->
         outcome = REFUSED
+#ifdef BUG_OMIT_RECEIPT_IN_FULL_TABLE
      :: else -> execute_request(result, can_carry)
+#else
+     :: else -> execute_request((result == LOGGED && IS_FULL -> REFUSED : result), can_carry)
+#endif
      fi
   fi;
   if
@@ -365,6 +387,7 @@ inline handle_request(result, can_carry) {
 inline handle_acknowledgement() {
   L.abandoned = MAX(L.abandoned, E.abandoned);
   L.receipts = L.receipts & ~E.acknowledged;
+  L.omitted = L.omitted & L.receipts;
   L.carried = L.carried & ~E.acknowledged
 }
 
@@ -395,7 +418,6 @@ inline fail_over() {
 }
 
 inline expire_entry() {
-  expiry_count++;
 #ifndef BUG_EXPIRE_WITHOUT_HORIZON
   L.horizon = MAX(MAX(L.horizon, L.highest_stamp), MAX(L.floors[0], L.floors[1]));
 #endif
@@ -405,6 +427,7 @@ inline expire_entry() {
   L.floors[0] = 0;
   L.floors[1] = 0;
   L.receipts = 0;
+  L.omitted = 0;
   L.carried = 0;
   close_started_streams()
 }
@@ -435,6 +458,10 @@ inline move_slot(slot) {
   T.abandoned = MAX(T.abandoned, L.abandoned);
   T.highest_stamp = MAX(T.highest_stamp, L.highest_stamp);
 #ifndef BUG_MOVE_WITHOUT_RECEIPTS
+  T.omitted = T.omitted | (L.receipts & MOVED_RECEIPTS & ~T.receipts & (L.omitted | ~request_set));
+#ifndef BUG_KEEP_RECEIPT_WITHOUT_REPLY
+  T.omitted = T.omitted & ~(L.receipts & ~L.omitted & request_set);
+#endif
   T.receipts = T.receipts | (L.receipts & MOVED_RECEIPTS);
   T.carried = T.carried | (L.carried & MOVED_RECEIPTS);
 #endif
@@ -520,7 +547,10 @@ active proctype run_system() {
           if
           :: d_step { commit_log(shard) }
           :: d_step { failover_count < FAILOVERS -> fail_over() }
-          :: d_step { expiry_count < EXPIRIES && L.fence != 0 -> expire_entry() }
+          :: d_step { expiry_count < EXPIRIES && L.fence != 0 -> expiry_count++; expire_entry() }
+#ifdef BUG_EXPIRE_ORIGIN_OF_FULL_TABLE
+          :: d_step { IS_FULL -> expire_entry() }
+#endif
           :: d_step { move_count < MOVES && CONTAINS(L.slots, 0) -> move_slot(0) }
           :: d_step { move_count < MOVES && CONTAINS(L.slots, 1) -> move_slot(1) }
           fi

@@ -190,7 +190,7 @@ bool ClientSession::send_input_part(Connection& link, bool may_start_requests) {
 
 void ClientSession::announce_requests(Requests& frame) {
   frame.first_stamp = requests_[path_.announced_count].stamp;
-  frame.is_resend = frame.first_stamp != 0;
+  frame.is_resend = path_.is_resending = frame.first_stamp != 0;
   if (!frame.is_resend) frame.first_stamp = router_.get_next_stamp();
   for (; path_.announced_count < requests_.size(); ++path_.announced_count) {
     Request& request = requests_[path_.announced_count];
@@ -349,7 +349,20 @@ bool ClientSession::check_timeout(MonotonicTime now, Duration timeout) {
     path_.must_probe = true;
     router_.schedule_sending(*this);
   }
-  return now - timeout_start_ >= timeout;
+  if (now - timeout_start_ < timeout) return false;
+  if (!may_have_popped()) return true;
+  timeout_start_ = now;
+  return false;
+}
+
+bool ClientSession::may_have_popped() const {
+  if (has_input_ended_ || get_oldest_stamp() == 0 || requests_[0].byte_count > kMaxPartBytes)
+    return false;
+  std::vector<std::string_view> arguments;
+  resp::RequestParser parser;
+  for (std::string_view input(input_.data(), requests_[0].byte_count); arguments.empty();)
+    input.remove_prefix(parser.parse(input, arguments).byte_count);
+  return state_.is_blocking_pop(arguments);
 }
 
 void ClientSession::fail_requests(std::string_view cause) {
@@ -383,9 +396,18 @@ void ClientSession::stop(bool is_forced) {
   update_progress();
 }
 
+void ClientSession::forget_path() {
+  // No endpoint has had all of this request, so the next one may refuse it as a new one.
+  if (path_.sent_bytes < path_.announced_bytes && !path_.is_resending &&
+      path_.announced_count > 0 && !requests_.empty()) {
+    requests_[path_.announced_count - 1].stamp = 0;
+  }
+  std::exchange(path_, {});
+}
+
 void ClientSession::leave_path() {
   if (path_.is_open) router_.abort_session(id_);
-  forget_path();
+  std::exchange(path_, {});
 }
 
 void ClientSession::close() {

@@ -44,7 +44,7 @@ class ClientSession final : private io::StreamHandler {
   bool send_frames(Connection& link, bool may_start_requests);
   bool has_request_on_path() const { return path_.announced_count > 0; }
   // The next call of send_frames() resumes the session, and resends its requests.
-  void forget_path() { std::exchange(path_, {}); }
+  void forget_path();
   Status handle_frame(const Output& frame, MonotonicTime now);
   Status handle_frame(const InputCredit& frame, MonotonicTime now);
   Status handle_frame(const RequestExempt& frame, MonotonicTime now);
@@ -53,7 +53,7 @@ class ClientSession final : private io::StreamHandler {
   // --- Timeouts and closing ---
 
   // Returns whether the oldest request has waited for `timeout`. From half of that on, it asks
-  // the endpoint whether the request is exempt.
+  // the endpoint whether the request is exempt. A blocking pop that was sent always is.
   bool check_timeout(MonotonicTime now, Duration timeout);
   // Answers every request with an error that names `cause`. Precondition: no path has the session.
   void fail_requests(std::string_view cause);
@@ -84,7 +84,8 @@ class ClientSession final : private io::StreamHandler {
     bool has_sent_end = false;
     bool must_acknowledge = false;
     bool must_probe = false;
-    std::string replay;  // This part of the replayed requests has yet to be sent.
+    bool is_resending = false;  // This describes the last announced request.
+    std::string replay;         // This part of the replayed requests has yet to be sent.
     std::size_t replay_offset = 0;
     // The endpoint knows the stamps of this prefix of `requests_`, and has `sent_bytes` of it.
     std::size_t announced_count = 0;
@@ -107,6 +108,8 @@ class ClientSession final : private io::StreamHandler {
   // Discards an incomplete request. The client gets `error`, if any, after the other replies.
   void end_input(std::string_view error = {});
   void leave_path();
+  // Returns whether the oldest request is a blocking pop that may have taken an element.
+  bool may_have_popped() const;
   void send_opening(Connection& link);
   bool send_input_part(Connection& link, bool may_start_requests);
   void announce_requests(Requests& frame);

@@ -2,6 +2,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <array>
+
 #include "resp/reply_writer.h"
 
 namespace keelkv::router {
@@ -17,6 +20,13 @@ std::string get_lowercase_word(resp::Arguments arguments, std::size_t index) {
 }
 
 }  // namespace
+
+bool SessionState::is_blocking_pop(resp::Arguments arguments) const {
+  constexpr std::array<std::string_view, 6> kNames{"blpop",    "brpop",    "blmpop",
+                                                   "bzpopmin", "bzpopmax", "bzmpop"};
+  return (flags & kIsInBlock) == 0 &&
+         std::ranges::count(kNames, get_lowercase_word(arguments, 0)) > 0;
+}
 
 bool SessionState::fail_request(resp::Arguments arguments, std::string_view error,
                                 std::string& output) {

@@ -10,6 +10,8 @@ namespace keelkv::router {
 
 // Holds what an endpoint needs to continue a session after its last answered request.
 struct SessionState {
+  // Returns whether the request would wait for an element, and remove it.
+  bool is_blocking_pop(resp::Arguments arguments) const;
   std::size_t get_memory_bytes() const {
     return ticket.size() + subscriptions.bytes.size() + block.bytes.size();
   }

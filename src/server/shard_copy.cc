@@ -232,8 +232,8 @@ shard::ReplayLimits ShardCopy::get_replay_limits() {
   return limits;
 }
 
-// Origins without a stream may have as much again, and a reply takes up to twice its size. The
-// tables of a node thus get at most half of its free memory, and 4% of max_memory.
+// A reply takes up to twice its size, and a busy table has two shares. The tables of a node then
+// take half of its free memory and 4% of max_memory. Crashed origins can add a third share.
 std::uint64_t ShardCopy::get_max_stored_reply_bytes() const {
   constexpr std::uint64_t kMinBytes = 256 * kKiB;
   const std::uint64_t node_bytes =

@@ -40,6 +40,8 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kProblemTimeout = 10s;
 constexpr Duration kAttemptRetryDelay = 100ms;
 constexpr Duration kOutcomeRequestInterval = 100ms;
+// A repetition of a request with large stored replies would delay the first one's answer.
+constexpr Duration kTimePerOutcomeByte = std::chrono::nanoseconds(30);
 // One message carries all scripts and functions.
 constexpr std::size_t kMaxCodeBytes = 1 * kGiB;
 constexpr std::string_view kInterruptedReason = "the target was interrupted";
@@ -398,7 +400,10 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
   const OutcomeTable& table = context_.outcomes->get_table();
   const bool has_cause = context_.host.get_cluster_version() >= ClusterVersion::k5;
   if (has_cause || !table.is_empty()) {
-    const std::string outcomes = table.is_empty() ? "" : table.encode_export(frozen.slots);
+    const std::string outcomes =
+        table.is_empty() ? ""
+                         : table.encode_export(frozen.slots, context_.host.get_cluster_version());
+    next_outcome_request_time_ += kTimePerOutcomeByte * std::ssize(outcomes);
     ImportFinishWithCause message{{std::move(finish), reads_.is_being_read(now), outcomes},
                                   context_.applied_lsn};
     if (has_cause) return context_.send_message(frozen.peer_shard, std::move(message));

@@ -15,10 +15,6 @@ namespace {
 constexpr Threshold kDeletionDelayMs{"reply_deletion_delay_ms", 1000, 1, 1000};
 constexpr std::size_t kMinDeletedBytes = 64 * kKiB;
 constexpr std::size_t kMaxIdleOriginCount = 64 * kKiB;
-// While replies lack space, an origin with some expires after this many reply timeouts without a
-// stream. A write waits twice as long for that space.
-constexpr int kPressureTimeoutFactor = 10;
-constexpr Duration kPressureExpiryInterval = 1s;
 
 Status apply_to_table(OutcomeTable& table, bool is_receipt, std::string_view bytes) {
   return is_receipt ? table.apply_receipt(bytes) : table.apply_change(bytes);
@@ -115,9 +111,10 @@ void OutcomeKeeper::end_term() {
   origins_.clear();
   pending_ = {};
   acknowledged_origin_ids_.clear();
-  pending_large_bytes_ = omitted_reply_bytes_ = uncommitted_import_count_ = 0;
+  pending_large_bytes_ = omitted_reply_bytes_ = omitted_large_bytes_ = uncommitted_import_count_ =
+      0;
   is_expiry_uncommitted_ = false;
-  last_expiry_time_ = MonotonicTime::min();
+  next_expiry_time_ = MonotonicTime::min();
 }
 
 // --- Recorders ---
@@ -224,19 +221,43 @@ bool OutcomeKeeper::has_recorder(OriginId id) const {
   return origin != origins_.end() && !origin->second.recorders.empty();
 }
 
-bool OutcomeKeeper::has_reply_memory() const {
-  const std::uint64_t max_bytes = context_.host.get_max_stored_reply_bytes();
-  std::size_t connected_bytes = count_reply_bytes();
-  if (connected_bytes <= max_bytes) return true;
-  if (connected_bytes > 2 * max_bytes) return false;
+// One origin that has crashed or hangs must not stop the others, so the largest other one does not
+// count. Nor does a large reply, which can exceed any share, count for the ordinary ones.
+OutcomeKeeper::CompetingBytes OutcomeKeeper::count_competing_bytes(const Origin& origin,
+                                                                   std::size_t reply_bytes) const {
+  const bool is_large = reply_bytes > kMaxOrdinaryReplyBytes;
+  const std::size_t unstored_bytes = pending_.size() + omitted_reply_bytes_ -
+                                     (is_large ? 0 : pending_large_bytes_ + omitted_large_bytes_);
+  CompetingBytes bytes{unstored_bytes, unstored_bytes};
+  CompetingBytes largest;
   table_.visit_origins([&](const OriginEntry& entry) {
-    if (!has_recorder(entry.id)) connected_bytes -= entry.stored_replies.get_size_bytes();
+    const StoredReplies& replies = entry.stored_replies;
+    const std::size_t byte_count =
+        replies.get_size_bytes() - (is_large ? 0 : replies.get_large_bytes());
+    if (byte_count == 0) return;
+    const std::size_t connected_bytes = has_recorder(entry.id) ? byte_count : 0;
+    bytes.all_bytes += byte_count;
+    bytes.connected_bytes += connected_bytes;
+    if (entry.id == origin.id) return;
+    largest = {std::max(largest.all_bytes, byte_count),
+               std::max(largest.connected_bytes, connected_bytes)};
   });
-  return connected_bytes <= max_bytes;
+  return {bytes.all_bytes - largest.all_bytes, bytes.connected_bytes - largest.connected_bytes};
 }
 
-bool OutcomeKeeper::is_reply_memory_short() const {
-  return count_reply_bytes() > context_.host.get_max_stored_reply_bytes() / 2;
+bool OutcomeKeeper::has_reply_memory(const Origin& origin, std::size_t reply_bytes) const {
+  std::uint64_t max_bytes = context_.host.get_max_stored_reply_bytes();
+  // Small replies pass an ordinary one that has used up the share, and that its client does not
+  // read.
+  if (reply_bytes <= max_bytes / 64) max_bytes += kMaxOrdinaryReplyBytes;
+  const CompetingBytes bytes = count_competing_bytes(origin, reply_bytes);
+  return bytes.connected_bytes <= max_bytes && bytes.all_bytes / 2 <= max_bytes;
+}
+
+bool OutcomeKeeper::is_reply_memory_short(const Origin& origin, std::size_t reply_bytes) const {
+  const std::uint64_t max_bytes = context_.host.get_max_stored_reply_bytes() / 2;
+  return table_.get_reply_bytes() + pending_.size() + omitted_reply_bytes_ > max_bytes &&
+         count_competing_bytes(origin, reply_bytes).all_bytes > max_bytes;
 }
 
 bool OutcomeKeeper::has_excess_replies(const Origin& origin) const {
@@ -264,6 +285,7 @@ void OutcomeKeeper::keep_omitted_reply(Origin& origin, const RequestIdentity& re
   if (omitted_reply_bytes_ + reply.size() <= context_.options.max_outcome_bytes &&
       origin.omitted_replies.try_emplace({request.stamp, request.slot}, reply).second) {
     omitted_reply_bytes_ += reply.size();
+    omitted_large_bytes_ += get_large_reply_bytes(reply.size());
   }
 }
 
@@ -274,8 +296,10 @@ void OutcomeKeeper::drop_omitted_replies(Origin& origin, const Acknowledgement& 
   for (auto next = replies.begin();
        next != replies.end() && next->first.first < acknowledgement.end_stamp;) {
     const auto reply = next++;
-    if (is_acknowledged(acknowledgement, reply->first.first))
-      omitted_reply_bytes_ -= replies.extract(reply).mapped().size();
+    if (!is_acknowledged(acknowledgement, reply->first.first)) continue;
+    const std::size_t byte_count = replies.extract(reply).mapped().size();
+    omitted_reply_bytes_ -= byte_count;
+    omitted_large_bytes_ -= get_large_reply_bytes(byte_count);
   }
 }
 
@@ -348,13 +372,10 @@ std::vector<Stamp> OutcomeKeeper::list_stored_stamps(const OriginEntry& entry) c
 // --- Expiry ---
 
 void OutcomeKeeper::expire_origins() {
-  const bool is_full = is_table_full();
-  const bool lacks_space = is_full || is_reply_memory_short();
   const Duration timeout = context_.options.origin_timeout;
-  const Duration interval =
-      std::min<Duration>(timeout / 4, lacks_space ? kPressureExpiryInterval : 10s);
-  if (context_.now < last_expiry_time_ + interval) return;
-  last_expiry_time_ = context_.now;
+  const bool evicts_all = is_table_full() && reach_injection_point("bug_expire_connected_origin");
+  if (!evicts_all && context_.now < next_expiry_time_) return;
+  next_expiry_time_ = context_.now + std::min<Duration>(timeout / 4, 10s);
 
   std::vector<std::pair<MonotonicTime, OriginId>> idle_origins;
   OriginExpiry expiry;
@@ -364,20 +385,17 @@ void OutcomeKeeper::expire_origins() {
             .first->second;
     if (origin.recorders.empty()) {
       idle_origins.emplace_back(origin.idle_since, entry.id);
-    } else if (is_full && reach_injection_point("bug_expire_connected_origin")) {
+    } else if (evicts_all) {
       expiry.origin_ids.push_back(entry.id);
     }
   });
   std::ranges::sort(idle_origins);
-  const Duration pressure_timeout =
-      std::min(timeout, kPressureTimeoutFactor * context_.options.reply_timeout);
   for (const auto& [idle_since, id] : idle_origins) {
-    const bool holds_needed_space =
-        lacks_space && table_.find_origin(id)->stored_replies.get_size_bytes() > 0;
-    if (context_.now - idle_since >= (holds_needed_space ? pressure_timeout : timeout) ||
-        idle_origins.size() > kMaxIdleOriginCount + expiry.origin_ids.size()) {
-      expiry.origin_ids.push_back(id);
+    if (context_.now - idle_since < timeout &&
+        idle_origins.size() <= kMaxIdleOriginCount + expiry.origin_ids.size()) {
+      break;
     }
+    expiry.origin_ids.push_back(id);
   }
   if (expiry.origin_ids.empty()) return;
   reach_injection_point("shard_origin_expired");

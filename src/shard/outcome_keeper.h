@@ -98,10 +98,10 @@ class OutcomeKeeper {
   bool is_above_soft_limit(const Origin& origin, std::size_t reply_bytes) const;
   // Returns whether a reply that must be stored is within the hard limits.
   bool is_within_hard_limits(std::size_t reply_bytes) const;
-  // Returns whether the node's memory lets the table take a further reply of any size.
-  bool has_reply_memory() const;
+  // Returns whether the node's memory lets the table take a further reply of `reply_bytes`.
+  bool has_reply_memory(const Origin& origin, std::size_t reply_bytes) const;
   // Returns whether the table has used half of what has_reply_memory() grants to connected origins.
-  bool is_reply_memory_short() const;
+  bool is_reply_memory_short(const Origin& origin, std::size_t reply_bytes) const;
   // Returns whether `origin` has so many replies in a full table that it must store no further one.
   bool is_origin_at_limit(const Origin& origin) const {
     return table_.get_reply_bytes() > context_.options.max_outcome_bytes &&
@@ -113,6 +113,11 @@ class OutcomeKeeper {
   Stamp get_max_stamp(const Origin& origin) const;
 
  private:
+  struct CompetingBytes {
+    std::size_t all_bytes = 0;
+    std::size_t connected_bytes = 0;  // This part is of the origins with a recorder.
+  };
+
   struct PendingHeader {
     Lsn lsn = 0;
     std::uint32_t size_bytes = 0;
@@ -135,9 +140,8 @@ class OutcomeKeeper {
   bool fits_among_large_replies(std::size_t reply_bytes) const;
   bool is_table_full() const;
   bool has_excess_replies(const Origin& origin) const;
-  std::size_t count_reply_bytes() const {
-    return table_.get_reply_bytes() + pending_.size() + omitted_reply_bytes_;
-  }
+  // Returns the size of the replies that compete with one of `reply_bytes`.
+  CompetingBytes count_competing_bytes(const Origin& origin, std::size_t reply_bytes) const;
   bool has_recorder(OriginId id) const;
   bool is_deletion_due(const Origin& origin) const;
   void log_deletion(Origin& origin);
@@ -151,10 +155,11 @@ class OutcomeKeeper {
   std::vector<OriginId> acknowledged_origin_ids_;  // These have a `deletion_due_time`.
   std::size_t pending_large_bytes_ = 0;            // This part of `pending_` is in large changes.
   std::size_t omitted_reply_bytes_ = 0;
+  std::size_t omitted_large_bytes_ = 0;
   std::size_t uncommitted_import_count_ = 0;
   bool is_expiry_uncommitted_ = false;
   bool are_deletions_requested_ = false;
-  MonotonicTime last_expiry_time_ = MonotonicTime::min();
+  MonotonicTime next_expiry_time_ = MonotonicTime::min();
 };
 
 }  // namespace keelkv::shard

@@ -205,12 +205,13 @@ bool OutcomeRecorder::has_reply_space(const RequestIdentity& request, std::size_
   return false;
 }
 
-bool OutcomeRecorder::has_reply_memory(const RequestIdentity& request) {
+bool OutcomeRecorder::has_reply_memory(const RequestIdentity& request, std::size_t reply_bytes) {
   if (status_ != Verdict::kExecute) return false;
   State& state = *state_;
-  if (!state.keeper.is_reply_memory_short()) return true;
+  if (!state.keeper.is_reply_memory_short(*state.origin, reply_bytes)) return true;
   state.keeper.request_deletions();
-  return !state.follows_excess_reply(request) && state.keeper.has_reply_memory();
+  return !state.follows_excess_reply(request) &&
+         state.keeper.has_reply_memory(*state.origin, reply_bytes);
 }
 
 void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_view reply,
@@ -219,8 +220,8 @@ void OutcomeRecorder::write_receipt(const RequestIdentity& request, std::string_
   KEELKV_CHECK(status_ == Verdict::kExecute && state.origin->entry != nullptr,
                "request {} writes on a path that is not open", request.stamp);
   OutcomeKeeper::Origin& origin = *state.origin;
-  if (reply.size() > kMaxAlwaysStoredReplyBytes && state.keeper.is_reply_memory_short())
-      [[unlikely]] {
+  if (reply.size() > kMaxAlwaysStoredReplyBytes &&
+      state.keeper.is_reply_memory_short(origin, reply.size())) [[unlikely]] {
     state.excess_reply_stamps[request.client_id] = request.stamp;
   }
   if (storage == ReplyStorage::kNever || !is_reply_within_soft_limits(reply.size())) [[unlikely]] {

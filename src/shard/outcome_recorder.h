@@ -98,7 +98,7 @@ class OutcomeRecorder {
   bool has_reply_space(const RequestIdentity& request, std::size_t reply_bytes);
   // Works like has_reply_space() for the node's bound, which applies to every reply above
   // kMaxAlwaysStoredReplyBytes.
-  bool has_reply_memory(const RequestIdentity& request);
+  bool has_reply_memory(const RequestIdentity& request, std::size_t reply_bytes);
   // Appends the receipt of the record that is about to be logged.
   void write_receipt(const RequestIdentity& request, std::string_view reply, std::string& output,
                      ReplyStorage storage = ReplyStorage::kWithinSoftLimits);

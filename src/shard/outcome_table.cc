@@ -4,6 +4,7 @@
 
 #include "base/injection.h"
 #include "base/protobuf.h"
+#include "base/threshold.h"
 #include "shard/record_type.h"
 
 namespace keelkv::shard {
@@ -11,6 +12,7 @@ namespace {
 
 // This bounds what a damaged snapshot can allocate, and is far above any real table.
 constexpr OriginIndex kMaxOriginIndex = 1 << 22;
+constexpr Threshold kMaxOtherSlotReplyBytes{"other_slot_reply_bytes", 4 * kKiB, 1, 8};
 
 Stamp get_slot_floor(const SlotFloors& floors, Slot slot) {
   const auto next = floors.upper_bound(slot);
@@ -129,16 +131,21 @@ std::string OutcomeTable::encode_state() const {
   return encode_outcome_change(copy_state(SlotSet().set()));
 }
 
-std::string OutcomeTable::encode_export(const std::vector<SlotRange>& slots) const {
-  return encode_outcome_change(OutcomeImport{slots, copy_state(make_slot_set(slots))});
+std::string OutcomeTable::encode_export(const std::vector<SlotRange>& slots,
+                                        ClusterVersion version) const {
+  const std::size_t max_bytes =
+      version >= ClusterVersion::k5 ? kMaxOtherSlotReplyBytes.get() : SIZE_MAX;
+  return encode_outcome_change(OutcomeImport{slots, copy_state(make_slot_set(slots), max_bytes)});
 }
 
-OutcomeState OutcomeTable::copy_state(const SlotSet& slots) const {
+OutcomeState OutcomeTable::copy_state(const SlotSet& slots,
+                                      std::size_t max_other_reply_bytes) const {
   OutcomeState state{horizon_};
   visit_origins([&](const OriginEntry& entry) {
     OriginState& origin = state.origins.emplace_back(entry);
     entry.stored_replies.visit_replies([&](const ReplyHeader& header, std::string_view reply) {
       if (!slots[header.slot] && !header.spans_slots) return;
+      if (!slots[header.slot] && reply.size() > max_other_reply_bytes) reply = {};
       origin.replies.push_back({header.stamp, header.client_id, header.slot, header.spans_slots,
                                 header.is_carried, header.outcome, std::string(reply)});
     });
@@ -244,6 +251,18 @@ void OutcomeTable::import_origin(const OriginState& source, const std::vector<Sl
   entry.abandoned_path = std::max(entry.abandoned_path, source.abandoned_path);
   entry.highest_stamp = std::max(entry.highest_stamp, source.highest_stamp);
   if (source.replies.empty() || reach_injection_point("bug_move_without_receipts")) return;
+  // An earlier move may have brought a receipt of these slots without its reply.
+  std::set<std::pair<Stamp, Slot>> complete_requests;
+  for (const StoredReply& reply : source.replies) {
+    if (!reply.reply.empty()) complete_requests.emplace(reply.stamp, reply.slot);
+  }
+  if (!reach_injection_point("bug_keep_receipt_without_reply")) {
+    reply_bytes_ -= entry.stored_replies.get_size_bytes();
+    entry.stored_replies.remove_if([&](const ReplyHeader& header) {
+      return header.reply_bytes == 0 && complete_requests.contains({header.stamp, header.slot});
+    });
+    reply_bytes_ += entry.stored_replies.get_size_bytes();
+  }
   // A source keeps its replies, so slots that return bring some of them back.
   std::set<std::pair<Stamp, Slot>> known_requests;
   entry.stored_replies.visit_replies([&](const ReplyHeader& header, std::string_view) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/result.h"
 #include "shard/stored_replies.h"
 
@@ -45,11 +46,12 @@ class OutcomeTable {
 
   // Returns the record that turns any table into this one.
   std::string encode_state() const;
-  // Returns the record that the target of a move of `slots` must log.
-  std::string encode_export(const std::vector<SlotRange>& slots) const;
+  // Returns the record that the target of a move of `slots` must log. The receipts of other slots
+  // only order their clients' requests there, so from k5 on they lack large replies.
+  std::string encode_export(const std::vector<SlotRange>& slots, ClusterVersion version) const;
 
  private:
-  OutcomeState copy_state(const SlotSet& slots) const;
+  OutcomeState copy_state(const SlotSet& slots, std::size_t max_other_reply_bytes = SIZE_MAX) const;
   OriginEntry& get_or_create_origin(OriginId id);
   void add_reply(OriginEntry& entry, const StoredReply& stored);
 

@@ -203,7 +203,8 @@ void EndpointClient::handle_reply(const resp::Reply& reply) {
 }
 
 RequestOutcome EndpointClient::classify_error(std::string_view error) {
-  if (error.contains("unacknowledged replies")) return RequestOutcome::kRefused;
+  if (workload_.has_small_outcome_tables && error.contains("unacknowledged replies"))
+    return RequestOutcome::kRefused;
   const bool is_uncertain = error.starts_with("UNCERTAIN");
   reach_injection_point(is_uncertain ? "simulation_endpoint_uncertain"
                                      : "simulation_endpoint_refusal");

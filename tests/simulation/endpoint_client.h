@@ -32,6 +32,7 @@ struct EndpointWorkload {
   bool allows_data_loss = false;     // The values of the replies are then not checked.
   // The clients of the nodes and routers with these names must get no error.
   std::set<std::string> unaffected_names;
+  bool has_small_outcome_tables = false;  // Every client may then get their refusal.
   std::size_t client_count = 0;
   // If this is set, each ClientGroup has two further clients, which it neither checks nor awaits.
   ClientFactory make_other_client;

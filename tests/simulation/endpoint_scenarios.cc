@@ -114,8 +114,10 @@ RunResult run_failures_behind_routers(std::uint64_t seed, const EndpointScenario
   if (!has_undeclared_keys) application.enable_slot_moves();
   application.enable_gateways().settings = {};
   EndpointOptions options{.request_timeout = 1750ms, .has_routers = true};
-  if (scenario.extra_fault == ExtraFault::kFullOutcomeTables) options.max_outcome_bytes = 2 * kKiB;
+  const bool has_small_tables = scenario.extra_fault == ExtraFault::kFullOutcomeTables;
+  if (has_small_tables) options.max_outcome_bytes = 2 * kKiB;
   EndpointWorkload& workload = application.enable_endpoints(options);
+  workload.has_small_outcome_tables = has_small_tables;
   workload.has_undeclared_keys = has_undeclared_keys;
   cluster.start(application);
   scheduler.run_until(1500ms);

@@ -132,7 +132,8 @@ ChannelCall::Context EndpointChannel::make_call_context(std::size_t index, bool 
                      .stamp = request.stamp,
                      .flags = static_cast<std::uint16_t>(request.flags &
                                                          (kFollowsFailedWrite | kOnlySeeksReceipt)),
-                     .memory_budget = get_memory_budget()},
+                     .memory_budget = get_memory_budget(),
+                     .is_blocking_pop = blocking_.exists && request.may_write},
           .part_client_id = uses_watches ? client_id_ : call_id,
           .connection_id = client_id_,
           .protocol = client_.get_reply().get_protocol(),

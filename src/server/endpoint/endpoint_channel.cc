@@ -523,8 +523,11 @@ void EndpointChannel::send_requests() {
   request.stream = &stream;
   request.attempt = stream.get_attempt();
   stream.begin_request(context_index_, context_version_);
-  const std::size_t sent_bytes = send_part(request, sequence, get_request_bytes(request));
-  if (sent_bytes == request.byte_count) [[likely]] {
+  // Without its bytes, a request that may have stopped two nodes can stop no further one.
+  const std::string_view bytes =
+      (request.flags & kOnlySeeksReceipt) != 0 ? kEmptyRequest : get_request_bytes(request);
+  const std::size_t sent_bytes = send_part(request, sequence, bytes);
+  if (sent_bytes == bytes.size()) [[likely]] {
     return true;
   }
   partial_sequence_ = sequence;
@@ -563,7 +566,8 @@ bool EndpointChannel::try_send_remaining_parts() {
 bool EndpointChannel::wait_for_stream(ShardStream& stream, SequenceNumber sequence) {
   const std::size_t index = sequence - first_sequence_;
   // Otherwise each request of a pipeline would wait for the whole timeout in turn.
-  if (stream.is_unavailable() && requests_[index].attempt == 0) {
+  if (stream.is_unavailable() && requests_[index].attempt == 0 &&
+      !may_have_popped(requests_[index])) {
     fail_request(index);
     wake();
     return true;

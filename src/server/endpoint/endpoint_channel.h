@@ -368,6 +368,9 @@ class EndpointChannel final : public RemoteChannel, public ActiveChannelHook {
   void answer_batched_read(std::string_view reply);
   void answer_unusual_request(Completion completion);
   void remove_first_request();
+  // Returns whether only the shard can tell whether `request`, a blocking pop, has taken an
+  // element.
+  bool may_have_popped(const Request& request) const;
   // Gives the request an error without a reply from its shard. Precondition: it is unsent.
   void fail_request(std::size_t index);
   void abandon_request(const Request& request);

@@ -259,9 +259,7 @@ void EndpointChannel::handle_stream_end(const ShardStream& stream, LostNode lost
     // A request that has been on two stopped nodes may be the cause, and must not run on the third.
     if (lost_node == 0) continue;
     if (request.lost_node != 0 && request.lost_node != lost_node) {
-      if (!request.may_write || (request.flags & kOnlySeeksReceipt) != 0 ||
-          !streams_.has_version_5())
-        fail_request(index);
+      if (!request.may_write || !streams_.has_version_5()) fail_request(index);
       request.flags |= kOnlySeeksReceipt;
     }
     request.lost_node = lost_node;
@@ -405,12 +403,21 @@ void EndpointChannel::handle_tick() {
     // No later request of its slot may precede it, and its stream may have only a part of it.
     if (request.state == State::kSent) stream.restart_stream();
     stream.record_timeout();
+    if (may_have_popped(request)) {
+      progress_time_ = now;
+      return;
+    }
     if (request.is_internal && client_.get_request_state() == RequestState::kAuthorizing)
       expired_preparation_ = {&stream, now};
     fail_request(0);
     release_held_replies(/*may_run_callbacks=*/false);
     wake();
   }
+}
+
+bool EndpointChannel::may_have_popped(const Request& request) const {
+  return blocking_.exists && request.may_write &&
+         (request.attempt != 0 || request.is_router_resend) && !client_.is_closing();
 }
 
 void EndpointChannel::fail_request(std::size_t index) {

@@ -472,7 +472,7 @@ ReplySpace EndpointSession::check_reply_space(const ReplySize& size) {
 
 ReplySpace EndpointSession::check_remote_space(std::size_t reply_bytes) {
   RelayedRequest& request = get_current_request();
-  return request.get_path().get_recorder().has_reply_memory(get_identity(request))
+  return request.get_path().get_recorder().has_reply_memory(get_identity(request), reply_bytes)
              ? request.get_stream().reserve_reply(request, reply_bytes)
              : ReplySpace::kInUse;
 }
@@ -544,7 +544,8 @@ void EndpointSession::finish_request(std::size_t reply_begin) {
 void EndpointSession::record_failure(RelayedRequest& request, Failure failure) {
   if (!failure.loses_valid_write()) return;
   std::optional<ClientKey> failed_writer;
-  if (is_failed_write(failure) || (request.details && request.details->is_too_large)) {
+  if (is_failed_write(failure) || (request.flags & kOnlySeeksReceipt) != 0 ||
+      (request.details && request.details->is_too_large)) {
     failed_writer = ClientKey{request.context->index, request.client_id};
     ++request.get_stream()
           .get_client(request.get_path(), request.client_id)

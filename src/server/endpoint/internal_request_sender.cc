@@ -49,10 +49,15 @@ void InternalRequestSender::send_parts(RequestId id, Request& request) {
   ShardStream& stream =
       request.stream != nullptr ? *request.stream : streams_.get_stream(request.slot);
   Client& client = request.client;
-  if (request.is_withdrawn && request.stream == nullptr) request.bytes = kEmptyRequest;
+  if ((request.is_withdrawn || (client.flags & kOnlySeeksReceipt) != 0) &&
+      request.stream == nullptr) {
+    request.bytes = kEmptyRequest;
+  }
   // Otherwise each request of a pipeline would wait for the whole timeout in turn.
-  if (request.attempt == 0 && (client.flags & kIsWorkerRequest) == 0 && stream.is_unavailable())
+  if (request.attempt == 0 && (client.flags & kIsWorkerRequest) == 0 && stream.is_unavailable() &&
+      !may_have_popped(request)) {
     return fail_request(id, request);
+  }
   while (request.sent_bytes < request.bytes.size()) {
     const std::string_view bytes = std::string_view(request.bytes).substr(request.sent_bytes);
     EndpointStream* const active_stream =
@@ -236,7 +241,7 @@ void InternalRequestSender::handle_stream_end(const ShardStream& stream, LostNod
     // A request that has been on two stopped nodes may be the cause, and must not run on the third.
     if (lost_node == 0) continue;
     if (request.lost_node != 0 && request.lost_node != lost_node) {
-      if ((request.client.flags & (kIsInternalRead | kIsWorkerRequest | kOnlySeeksReceipt)) != 0)
+      if ((request.client.flags & (kIsInternalRead | kIsWorkerRequest)) != 0)
         fail_request(id, request);
       request.client.flags |= kOnlySeeksReceipt;
     }
@@ -276,8 +281,15 @@ void InternalRequestSender::apply_timeouts() {
     }
     if (request.stream != nullptr) stream.restart_stream();
     stream.record_timeout();
-    fail_request(id, request);
+    request.progress_time = now;
+    if (!may_have_popped(request)) fail_request(id, request);
   }
+}
+
+bool InternalRequestSender::may_have_popped(const Request& request) {
+  const Client& client = request.client;
+  return client.is_blocking_pop && !request.is_withdrawn && (client.flags & kIsInternalRead) == 0 &&
+         (request.attempt != 0 || (client.flags & kIsResend) != 0);
 }
 
 // Precondition: no stream has the request.

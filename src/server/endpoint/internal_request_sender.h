@@ -51,6 +51,7 @@ class InternalRequestSender {
     shard::Stamp stamp = 0;
     std::uint16_t flags = 0;                // These are RequestFlags.
     MemoryBudget* memory_budget = nullptr;  // A reply that exceeds it is a failure.
+    bool is_blocking_pop = false;  // A request that may have taken an element has no timeout.
   };
 
   // The tags of the sender have this in place of a channel's index.
@@ -111,6 +112,7 @@ class InternalRequestSender {
   };
 
   Request* find_sent_request(RequestTag tag);
+  static bool may_have_popped(const Request& request);
   // Sends as much of the request as its stream takes.
   void send_parts(RequestId id, Request& request);
   static bool try_reserve_memory(Request& request, std::size_t part_bytes,

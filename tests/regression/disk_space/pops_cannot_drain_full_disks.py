@@ -12,7 +12,6 @@ from regression.scenario import IS_CONTROL, Connection, ErrorReply, HealthyClust
 from regression.support.cluster_helpers import call_checked
 from regression.support.cross_shard import find_tag
 
-IS_SOAK = True
 ELEMENT_BYTES = 900_000
 FILL_REFUSAL_DURATION_S = 2
 POP_REFUSAL_DURATION_S = 10

@@ -18,7 +18,6 @@ from regression.support.queue_helpers import (
     read_queue_length,
 )
 
-KNOWN_ISSUE = "uncertain blocking pop loses element"
 IS_SOAK = True
 
 

@@ -10,7 +10,6 @@ from regression.scenario import IS_CONTROL, Connection, HealthyCluster, run_main
 from regression.support.cluster_helpers import call_checked
 from regression.support.cross_shard import fill_shard, find_tag
 
-IS_SOAK = True
 ELEMENT = "x" * 40_000_000
 SETTINGS = ("data_nodes.max_memory=384MiB", "server.write_timeout=20s")
 

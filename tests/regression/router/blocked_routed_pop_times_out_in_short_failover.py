@@ -16,7 +16,6 @@ import time
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_main
 
-KNOWN_ISSUE = "blocked routed pop times out in short failover"
 IS_SOAK = True
 CLIENT_COUNT = 20
 START_INTERVAL_S = 0.08

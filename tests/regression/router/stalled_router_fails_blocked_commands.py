@@ -18,7 +18,6 @@ from regression.support.router_helpers import (
     suspend_process,
 )
 
-KNOWN_ISSUE = "stalled router fails blocked commands"
 IS_SOAK = True
 CLIENT_COUNT = 10
 

@@ -214,7 +214,7 @@ TEST_F(SessionTest, TimeoutEndsThePathBeforeItsStampIsAcknowledged) {
 }
 
 TEST_F(SessionTest, ExemptRequestTimesOutOnlyWithoutAnEndpoint) {
-  Peer& client = add_client_with_input("BLPOP list 0\r\n");
+  Peer& client = add_client_with_input("BLMOVE list other LEFT LEFT 0\r\n");
   advance_time(800ms);
   EXPECT_THAT(get_path().list_frames<ProbeRequest>(), IsEmpty());
   for (std::size_t second = 1; second <= 5; ++second) {
@@ -228,6 +228,26 @@ TEST_F(SessionTest, ExemptRequestTimesOutOnlyWithoutAnEndpoint) {
   crash_all_endpoints();
   advance_time(1900ms);
   EXPECT_THAT(client.output, StartsWith("-UNCERTAIN"));
+}
+
+TEST_F(SessionTest, BlockingPopWaitsForItsOutcomeBeyondTheTimeout) {
+  Peer& client = add_client_with_input("BLPOP list 0\r\n");
+  crash_all_endpoints();
+  advance_time(10s);
+  EXPECT_EQ(client.output, "");
+  for (auto& [name, endpoint] : endpoints_) endpoint.is_down = false;
+  advance_time(3s);
+  EXPECT_TRUE(get_path().list_frames<Requests>().at(0).is_resend);
+  answer(1, "+element\r\n");
+  EXPECT_EQ(client.output, "+element\r\n");
+}
+
+TEST_F(SessionTest, RequestThatNoEndpointHasHadWholeIsNoResend) {
+  const std::string value(2 * kWindowBytes, 'x');
+  add_client_with_input(
+      fmt::format("*3\r\n$3\r\nSET\r\n$1\r\na\r\n${}\r\n{}\r\n", value.size(), value));
+  crash_path();
+  EXPECT_FALSE(get_path().list_frames<Requests>().at(0).is_resend);
 }
 
 TEST_F(SessionTest, BlockThatHasLostACommandCannotExecute) {

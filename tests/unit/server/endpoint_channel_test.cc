@@ -262,11 +262,28 @@ TEST_F(EndpointChannelTest, WriteThatTwoStoppedNodesHadOnlySeeksItsReceipt) {
   EXPECT_FALSE(get_last_request(0).has_flag(kOnlySeeksReceipt));
   get_stream(0).end_stream("c");
   EXPECT_TRUE(get_last_request(0).has_flag(kOnlySeeksReceipt));
-  const std::uint64_t attempt = get_attempt(0);
+  EXPECT_THAT(list_requests(0), ElementsAre("PING"));
   get_stream(0).end_stream("d");
+  EXPECT_TRUE(get_last_request(0).has_flag(kOnlySeeksReceipt));
+  EXPECT_THAT(list_requests(0), ElementsAre("PING"));
+  const std::uint64_t attempt = get_attempt(0);
+  endpoint_.advance_time(1800ms);
   EXPECT_THAT(client_.take_replies(), ElementsAre("UNCERTAIN"));
   EXPECT_THAT(list_requests(0), IsEmpty());
   EXPECT_EQ(endpoint_.get_streams().get_origin()->acknowledgement.abandoned_attempt, attempt);
+}
+
+TEST_F(EndpointChannelTest, BlockingPopWaitsForItsOutcomeBeyondTheTimeout) {
+  client_.send_commands({"BLPOP b 0"});
+  const shard::Stamp stamp = get_last_request(0).header.stamp;
+  endpoint_.leaderless_shards.insert(0);
+  endpoint_.advance_time(10s);
+  EXPECT_THAT(client_.take_replies(), IsEmpty());
+  endpoint_.leaderless_shards.clear();
+  endpoint_.advance_time(100ms);
+  EXPECT_EQ(get_last_request(0).header.stamp, stamp);
+  get_stream(0).send_reply("+element", /*has_record=*/true);
+  EXPECT_THAT(client_.take_replies(), ElementsAre("element"));
 }
 
 TEST_F(EndpointChannelTest, ReadThatTwoStoppedNodesHadIsNotResent) {

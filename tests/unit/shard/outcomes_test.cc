@@ -481,7 +481,7 @@ TEST_F(OutcomesTest, OriginThatNeverAcknowledgesIsRefusedWithoutHarmToOthers) {
     EXPECT_EQ(next.resend(make_resend(1)), reply);
     EXPECT_EQ(next.resend(make_resend(offset)), reply);
   }
-  advance_time(copy_, 20s);
+  advance_time(copy_, 6min);
   EXPECT_EQ(TestPath(copy_, {0, 2}, kOriginId + 1).resend(make_resend(offset)), reply);
   EXPECT_LT(get_table().get_reply_bytes(), kKiB);
 }
@@ -493,7 +493,7 @@ TEST_F(OutcomesTest, MemoryBoundsTheRepliesAndOnlyOriginsWithoutAStreamExpire) {
     for (Stamp offset = 1;; ++offset) {
       const RequestIdentity request = make_request(offset, kSlot, /*client_id=*/offset);
       path.check(request);
-      if (!path.recorder.has_reply_memory(request)) return offset - 1;
+      if (!path.recorder.has_reply_memory(request, reply.size())) return offset - 1;
       path.write(request, reply);
       session_.commit();
     }
@@ -503,15 +503,48 @@ TEST_F(OutcomesTest, MemoryBoundsTheRepliesAndOnlyOriginsWithoutAStreamExpire) {
     EXPECT_EQ(fill_table(crashed), 4);
   }
   TestPath path(copy_, {0, 1});
-  EXPECT_EQ(fill_table(path), 3);
-  advance_time(copy_, 10s);
+  EXPECT_EQ(fill_table(path), 4);
+  advance_time(copy_, 4min);
   EXPECT_EQ(get_table().get_origin_count(), 2);
-  advance_time(copy_, 10s);
+  advance_time(copy_, 2min);
   EXPECT_EQ(get_table().get_origin_count(), 1);
-  EXPECT_TRUE(path.recorder.has_reply_memory(make_request(4, kSlot, /*client_id=*/4)));
+  EXPECT_FALSE(
+      path.recorder.has_reply_memory(make_request(5, kSlot, /*client_id=*/5), reply.size()));
+  EXPECT_TRUE(path.recorder.has_reply_memory(make_request(5, kSlot, /*client_id=*/5), kKiB));
   // This client has yet to acknowledge its last reply.
-  EXPECT_FALSE(path.recorder.has_reply_memory(make_request(4, kSlot, /*client_id=*/3)));
+  EXPECT_FALSE(path.recorder.has_reply_memory(make_request(5, kSlot, /*client_id=*/4), kKiB));
   EXPECT_TRUE(TestPath(copy_, {0, 2}).resend(make_resend(1)) == reply);
+}
+
+TEST_F(OutcomesTest, LargeReplyOfAHungOriginDelaysOnlyItsOwnLargeOnes) {
+  copy_.max_stored_reply_bytes = 256 * kKiB;
+  TestPath hung(copy_, {0, 1}, kOriginId + 1);
+  hung.write(make_request(1), std::string(3 * kMiB, 'x'));
+  TestPath path(copy_, {0, 1});
+  path.check(make_request(1));
+  const RequestIdentity request = make_request(2, kSlot, /*client_id=*/2);
+  EXPECT_TRUE(path.recorder.has_reply_memory(request, 3 * kMiB));
+  EXPECT_TRUE(hung.recorder.has_reply_memory(request, 100 * kKiB));
+  EXPECT_FALSE(hung.recorder.has_reply_memory(request, 3 * kMiB));
+}
+
+TEST_F(OutcomesTest, MoveCarriesOnlyTheLargeRepliesOfItsSlots) {
+  const std::string reply(100 * kKiB, 'x');
+  RequestIdentity request = make_request(1);
+  request.spans_slots = true;
+  TestPath(copy_, {0, 1}).write(request, reply);
+  session_.commit();
+  OutcomeTable target;
+  const std::string other_export =
+      get_table().encode_export({{kOtherSlot, kOtherSlot}}, ClusterVersion::k5);
+  EXPECT_LT(other_export.size(), 200);
+  for (const std::string& record :
+       {other_export, get_table().encode_export({{kSlot, kSlot}}, ClusterVersion::k5),
+        other_export}) {
+    ASSERT_TRUE(target.apply_change(record));
+  }
+  EXPECT_TRUE(target.find_origin(kOriginId)->stored_replies.find_request(request).reply == reply);
+  EXPECT_EQ(target.get_reply_bytes(), get_table().get_reply_bytes());
 }
 
 TEST_F(OutcomesTest, OriginWhoseStreamAnImportEndsKeepsItsReplies) {
