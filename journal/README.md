@@ -212,6 +212,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [blocked-command-uses-old-time.md](blocked-command-uses-old-time.md): A blocked command used the time of an earlier request.
 - [blocked-pop-at-export-limit.md](blocked-pop-at-export-limit.md): A blocked pop across shards got a size error.
 - [blocked-timeout-on-deposed-primary.md](blocked-timeout-on-deposed-primary.md): Bug: a deposed primary timed out blocked commands with nil.
+- [blocking-pop-times-out.md](blocking-pop-times-out.md): A blocking pop got `UNCERTAIN`, and took its element afterwards.
 - [caching-flag-outlasts-transaction.md](caching-flag-outlasts-transaction.md): Bug: CLIENT CACHING applied to the wrong command.
 - [cancelled-reservation-wait.md](cancelled-reservation-wait.md): A cancelled request kept waiting for its reservation.
 - [caught-oom.md](caught-oom.md): A script that caught OOM let the other writes of its request commit.
@@ -222,6 +223,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [clients-of-stopped-gateway.md](clients-of-stopped-gateway.md): Two stock clients keep a stopped gateway (open).
 - [close-resets-replies.md](close-resets-replies.md): A close destroyed unread replies, so stock clients applied writes twice.
 - [closed-connections-of-loading-copy.md](closed-connections-of-loading-copy.md): Bug: closed connections counted toward max_clients while a copy loaded.
+- [clusterscan-passes-loading-slots.md](clusterscan-passes-loading-slots.md): `CLUSTERSCAN` passed loading slots.
 - [compressed-snapshot-format.md](compressed-snapshot-format.md): Snapshots of 0.3.0 with compressed values did not load.
 - [concurrent-stores-all-refused.md](concurrent-stores-all-refused.md): Concurrent large writes were all refused, although one would have fitted.
 - [conflict-older-than-history.md](conflict-older-than-history.md): A holder that returned after 64 epochs kept lost writes unreported.
@@ -254,9 +256,12 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [disconnect-loses-waiting-publish.md](disconnect-loses-waiting-publish.md): A PUBLISH was lost if its client closed at once.
 - [disk-of-earlier-cluster.md](disk-of-earlier-cluster.md): A disk from an earlier cluster joined the current one.
 - [disk-stalls-in-tests.md](disk-stalls-in-tests.md): Two tests failed when the shared disk stalled.
+- [drained-endpoint-loses-watch.md](drained-endpoint-loses-watch.md): A drain made ioredis execute a transaction without its WATCH (partly open).
+- [drained-endpoint-redirects-pop.md](drained-endpoint-redirects-pop.md): A drain restarted the timeout of a waiting pop, and GLIDE got overdue pops.
 - [drained-node-loses-lagging-members.md](drained-node-loses-lagging-members.md): A drained log node lost its members when its disk was slow.
 - [earlier-backup-holds-new-logs.md](earlier-backup-holds-new-logs.md): The backup of an erased cluster held the logs of its successor.
 - [environment-overrides-option.md](environment-overrides-option.md): An environment variable overrode its option in `keelkv cluster`.
+- [exported-library-with-zero-byte.md](exported-library-with-zero-byte.md): An exported library with a zero byte stopped Valkey.
 - [exports-count-as-reply.md](exports-count-as-reply.md): Exported values counted toward `server.max_output_size`.
 - [full-node-discards-pop.md](full-node-discards-pop.md): A full node committed a pop and then discarded its reply.
 - [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
@@ -268,13 +273,19 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [killed-client-script.md](killed-client-script.md): `CLIENT KILL` did not stop the script of an endpoint's client.
 - [large-request-tests-hit-time-limits.md](large-request-tests-hit-time-limits.md): Two tests of large requests hit unrelated time limits.
 - [large-writes-of-several-slots.md](large-writes-of-several-slots.md): A large write with keys of several slots was lost in a resharding.
+- [late-function-load.md](late-function-load.md): A late `FUNCTION LOAD` left a deleted library on a new shard.
+- [late-registration-hides-script-read.md](late-registration-hides-script-read.md): A later `GET` hid the change of a script's undeclared key.
 - [late-sync-mark.md](late-sync-mark.md): A late report of a revert stopped a recovered cluster.
 - [leader-verifies-member-without-time.md](leader-verifies-member-without-time.md): A leader trusted a member that had resumed from an image without a time.
 - [live-origin-expires.md](live-origin-expires.md): Shards forgot endpoints and routers that were alive.
 - [lost-cause-with-reused-lsn.md](lost-cause-with-reused-lsn.md): After a forced recovery, a restore had writes that followed its time.
+- [migration-before-first-snapshot.md](migration-before-first-snapshot.md): A slot read as empty until its snapshot began.
 - [migration-test-stopped-import-early.md](migration-test-stopped-import-early.md): The migration's comparison stopped the import at an unchecked checkpoint.
 - [needless-forced-recovery-advice.md](needless-forced-recovery-advice.md): `status` advised a forced recovery that was not needed.
 - [oversized-link-frames.md](oversized-link-frames.md): A script that published over 2 GiB aborted its primary.
+- [oversized-resend-is-uncertain.md](oversized-resend-is-uncertain.md): A request that could never fit got `UNCERTAIN` through a router.
+- [overtaken-keyspace-events.md](overtaken-keyspace-events.md): An endpoint delivered keyspace events out of order.
+- [parked-request-of-closed-client.md](parked-request-of-closed-client.md): A waiting request executed after its client had given up.
 - [parts-escape-move-throttle.md](parts-escape-move-throttle.md): Parts of transactions escaped the throttle of a slot move.
 - [pops-on-full-log-disks.md](pops-on-full-log-disks.md): Open: pops cannot drain a queue that has filled the log disks.
 - [read-only-script-on-unvalidated-exports.md](read-only-script-on-unvalidated-exports.md): A read-only script across shards looped on half of a transaction.
@@ -285,7 +296,11 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [replacement-discards-only-copy.md](replacement-discards-only-copy.md): The controller discarded the only copy of a write.
 - [request-path-errors.md](request-path-errors.md): Six bugs of the request path, among them a message from a refused transaction.
 - [resend-between-repairs-loses-token.md](resend-between-repairs-loses-token.md): A repair deleted the token of a write that it had brought back.
+- [resent-script-overtakes-later-write.md](resent-script-overtakes-later-write.md): A request ran again after a later one of its connection.
 - [resolved-xread-replaces-request.md](resolved-xread-replaces-request.md): A router resent an answered XREAD in place of the next request.
+- [restore-stops-expiry.md](restore-stops-expiry.md): A whole restore served expired keys.
+- [resumed-blocking-deadline.md](resumed-blocking-deadline.md): A router's resend of a blocking command ignored the time that it had waited.
+- [revocation-during-script.md](revocation-during-script.md): `ACL DELUSER` committed half of that user's script.
 - [router-changes-cluster.md](router-changes-cluster.md): A running router moved to another cluster.
 - [router-resends-crashing-request.md](router-resends-crashing-request.md): A router carried a crashing request to every node.
 - [routers-before-authentication.md](routers-before-authentication.md): `KEELKV ROUTE` and routers escaped the limits before authentication.
@@ -422,6 +437,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [removed-shard-leaves-archive-gap.md](removed-shard-leaves-archive-gap.md): Reboots after a shard's removal left a gap in the archive.
 - [removed-shard-released-before-upload.md](removed-shard-released-before-upload.md): The backup released a removed shard's log before its upload.
 - [script-reads-in-migration.md](script-reads-in-migration.md): A script across shards that only read got `MIGRATING`.
+- [second-watch-after-lost-watch.md](second-watch-after-lost-watch.md): A second `WATCH` satisfied `IFWATCHED` after a lost watch.
 - [shared-authority.md](shared-authority.md): With one certificate authority, an application's certificate had peer access.
 - [slow-locks-starve-slot-move.md](slow-locks-starve-slot-move.md): Transactions with a busy home kept a slot move from freezing.
 - [slow-part-without-time-limit.md](slow-part-without-time-limit.md): A slow part of a block stopped its shard without a time limit.
@@ -429,12 +445,14 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [source-clock-offset.md](source-clock-offset.md): A live migration lost data if the source's clock had an offset.
 - [stopped-permission-check.md](stopped-permission-check.md): A script stopped inside `acl_check_cmd` gave clients each other's replies.
 - [stored-replies-exceed-memory.md](stored-replies-exceed-memory.md): Stored replies were outside the memory budget.
+- [stored-reply-freezes-moves.md](stored-reply-freezes-moves.md): One stored large reply froze every slot move for seconds.
 - [thread-stacks-and-limits.md](thread-stacks-and-limits.md): Small stacks crashed nodes, and a limit on tasks froze them.
 - [token-pause-permission.md](token-pause-permission.md): Any user could pause the writers of any slot.
 - [token-resend-across-shards.md](token-resend-across-shards.md): The resend of a token across shards was refused, although its request had executed.
 - [unauthorized-internal-requests.md](unauthorized-internal-requests.md): A deleted user's cluster command executed, or crashed the primaries.
 - [unconfirmed-node-accepts-revoked-password.md](unconfirmed-node-accepts-revoked-password.md): Nodes that could not confirm their users accepted revoked passwords.
 - [unusable-exports.md](unusable-exports.md): An export failed on a FUSE mount, and Redis 8.10 refused another.
+- [wait-follows-moved-slot.md](wait-follows-moved-slot.md): `WAIT` counted the replicas of another shard.
 - [wait-omits-undeclared-key.md](wait-omits-undeclared-key.md): `WAIT` omitted the shard of an undeclared key or a token.
 - [waits-in-shared-session.md](waits-in-shared-session.md): One client's `WAIT` stalled the other clients of its shard.
 - [witness-hides-restored-machine.md](witness-hides-restored-machine.md): A witness vouched for a log machine that was restored from an image.
@@ -538,6 +556,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [wait-counts-deposed-primary.md](wait-counts-deposed-primary.md): WAIT counted a deposed primary.
 - [wait-counts-diverged-replica.md](wait-counts-diverged-replica.md): WAIT counted a replica of a discarded log.
 - [watch-ignored-by-late-fork.md](watch-ignored-by-late-fork.md): A transaction that waited for its turn ignored WATCH.
+- [write-pause-misses-other-slots.md](write-pause-misses-other-slots.md): The pause of a repair missed writes that were addressed by another slot.
 - [writes-on-full-log-disks.md](writes-on-full-log-disks.md): Writes on full log disks took the space that recovery needs.
 - [written-key-blocks-repair.md](written-key-blocks-repair.md): A repair failed on a key that clients kept writing.
 - [wrong-clock-starves-transactions.md](wrong-clock-starves-transactions.md): A wall clock that was ahead starved its node's transactions.
