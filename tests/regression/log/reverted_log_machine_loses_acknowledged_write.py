@@ -14,6 +14,8 @@ from harness.machine_image import find_shared_memory_path, restore_shared_memory
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, Router, SetupError, run_main
 from regression.support.queue_helpers import get_pid
 
+IS_SOAK = True
+
 
 def write_value(addresses, value):
     if (reply := Router(addresses).call("SET", "key", value, deadline_s=40)) != "OK":
