@@ -414,14 +414,14 @@ Another independent model reviewer read these.
 
 ## The edits after d5dd9fa5
 
-A model reviewer who wrote none of them read each edit of an existing test, model and build script, and ran nothing. Files that only gained tests or followed an interface are not listed.
+A model reviewer who wrote none of them read each edit of an existing test, model and build script up to 52807d84, and ran nothing. Files that only gained tests or followed an interface are not listed.
 
 | Edit | Verdict | Why |
 |---|---|---|
-| The simulator's endpoint clients accept the `OOM` for unacknowledged replies | **Weaker** | Only the scenario with tables of 2 KiB needs that, but every scenario accepts it, also for clients that must get no error. It can hide a wrong refusal. |
+| The simulator's endpoint clients accept the `OOM` for unacknowledged replies | Was **weaker**, and is restored | Every scenario accepted it, also for clients that must get no error. Now only the new one with tables of 2 KiB does. |
 | `test_large_forwarded_requests.py` has a silence timeout of an hour | **Weaker** | On a loaded machine, a default router resent a request of 100 MiB, and the write before it got `UNCERTAIN`. That is a known issue without an expected failure. |
-| `client_kill_addr_closes_clients_of_other_routers` gives its routers two IP addresses | **Weaker** | That matches its description of two machines. The original form, with two routers on one machine, [still fails](client-kill-through-routers.md). |
-| `full_endpoint_node_loses_popped_element` and `pops_cannot_drain_full_disks` must pass, but are soak tests | Stricter, but **no longer in CI** | Both were expected failures there. Their steps are unchanged. |
+| `client_kill_addr_closes_clients_of_other_routers` gives its routers two IP addresses | Was **weaker**, and is restored | That matches its description of two machines. The original form, with two routers on one machine, [still fails](client-kill-through-routers.md), and is now its own expected failure. |
+| `full_endpoint_node_loses_popped_element` and `pops_cannot_drain_full_disks` must pass | Stricter | Both were expected failures. Their steps are unchanged. |
 | The slot checker has up to 30 runs of 10 s to find a deliberate bug, instead of one of 30 s | **Weaker** | A workload that has become ten times less sensitive still passes. The runs without a bug are unchanged, and the simulator searches for both bugs. |
 | Three deliberate bugs of `test_partitions.py` get exact requests under a lease of 2 s | Stricter on the checker, **weaker** on the workload | The checker must name the key, but no test shows that the recorder's random load finds them on real processes. The simulator searches for all three. |
 | Its stale replica comes from deliberate bugs, and its wait for writes follows the primary | As strict | The expected error and the 1,000 writes are the same. |
@@ -429,8 +429,9 @@ A model reviewer who wrote none of them read each edit of an existing test, mode
 | `bug_trust_restarted_tie_breaker` is searched by `BypassFaults` | As strict | The bound is still 1,000 seeds, and `UnreachableSiteFaults` is unchanged. That workload no longer finds the bug within the bound. The three new start seeds only order the search. |
 | Tests in which two sites served after all processes were killed now require the wait | Follows the [withdrawn promise](witness-hides-restored-machine.md) | They require every write once the third site returns. The test of unusable witness files starts the third log node, and `rebooted_member_quarantines_kept_writes` keeps two log nodes running. |
 | The two tests that asserted the loss after a revert require the write; `reverted_members.pml` covers every revert that restarts the process | Stricter | The deleted deliberate bugs and assertions belonged to the removed rule. The model checks no election after a forced recovery that follows the revert. |
-| `outcomes.pml` has wide requests | Stricter | Without `WIDE_REQUESTS`, its conditions are the same. |
+| `outcomes.pml` has wide requests and a full table | Stricter | Without `WIDE_REQUESTS` and `FULL_TABLE`, its assertions are the same. |
 | `OriginThatNeverAcknowledgesIsForgottenWithoutHarmToOthers` requires a refusal and the stored replies | Stricter | It had required their loss. The final bound on the table is unchanged. |
+| That test and `MemoryBoundsTheRepliesAndOnlyOriginsWithoutAStreamExpire` wait 6 minutes for an expiry instead of 20 s, and the second allows a fourth reply | **Weaker** on memory, by design | The early expiry lost the pops of a paused endpoint. The second test also requires that the origin remains for 4 minutes. |
 | `test_reply_above_the_record_limit_is_refused_unexecuted` has a `script_timeout` of 20 s | As strict | It requires the same error text and an unchanged list. It no longer notices a slow script. |
 | `test_uncommitted_write_invalidates_nothing` pauses two log nodes | Stricter | The old bound of 50 ms remains as its own test. |
 | `test_clients_get_no_error_while_a_node_fails` waits until the relay is in use | Stricter | A pause must also cause a resend. |
@@ -439,7 +440,13 @@ A model reviewer who wrote none of them read each edit of an existing test, mode
 | `test_upgrade.py` and `test_released_formats.py` also start from 0.5.0 | Stricter | Every case for 0.4.0 remains. |
 | Machine images wait for the node's own proof, and restore it without a truncation | As strict | They could take another node's proof before. |
 | `large_command_across_shards_stops_shard` also fails on a refused write | Stricter | The ratio is unchanged. |
-| `make test` leaves out the scripts with `IS_SOAK` | As strict, except for the two above | All others with that mark are new. |
+| `ExemptRequestTimesOutOnlyWithoutAnEndpoint` sends `BLMOVE` instead of `BLPOP` | **Weaker**, by design | A blocking pop that was sent has no timeout. A new test requires its element after the outage. |
+| `WriteThatTwoStoppedNodesHadOnlySeeksItsReceipt` gets `UNCERTAIN` at its timeout instead of after a third stopped node | As strict for the new rule | It also requires that only a `PING` is resent. |
+| The run with `bug_keep_short_deadlines` pauses the log nodes, and misses 0.8 s instead of 0.12 s | As strict | It has one attempt instead of 20, and a control. The test without the bug keeps 0.12 s. |
+| `make test` leaves out the scripts with `IS_SOAK` | As strict | Only new scripts have that mark. |
 
 `docs/developers/guarantees.md` withdraws the promise that two sites serve after all processes were killed. The next row has lost the same rule, and has the wording of 0.4.0 again:
 while a site is down, a shard also waits if one log process restarts together with all its data nodes. No other line promises less.
+
+One of the [stated times](../docs/developers/clients.md#timeouts) to which that page links is weaker. A router answered a blocking pop with `UNCERTAIN` once no endpoint answered, which could lose its element.
+That pop and the requests behind it now wait for the end of the outage.
