@@ -19,6 +19,10 @@ A stalled shared session applies `kEndOfInput` and `kClose` on arrival. It also 
 
 **Cost.** One reading of the clock for each received input. A client that half-closes late, while its request is parked, gets no reply to that request or to later ones, which another shard may have executed.
 
+**A regression.** A model tester found that a stopping router ended its clients' input after 2 s, so the endpoint dropped the parked requests of clients that were still connected.
+The router now sends empty input before an end that it has caused itself. A new frame would have closed the link to an endpoint of 0.5.0. The test is `router/stopping_router_drops_waiting_pipeline`.
+A router of 0.5.0 that stops during a pause still gets `UNCERTAIN` for such requests.
+
 **What remains.** The check happens once, at the end of the input. It does not cover a transaction across shards that waits for its locks, or a request that a router resends after its client has closed.
 
 **Tests.** `router/paused_write_of_go_redis_applies_twice`, `clients/parked_write_of_closed_client_executes` on six addresses, `endpoint/closed_client_pops_after_slow_script`,

@@ -16,3 +16,6 @@
 **Cost.** 2 KiB for each copy.
 
 **Tests.** `backup/restore_serves_expired_key_while_unlocking` and `backup/interrupted_restore_stops_expiry`.
+
+**A regression.** A model tester found that a restore then failed if a large key expired between its pieces and its `RENAME`. The importer expected that error without the suffix that
+`MIGRATION LOAD` adds, and now accepts both. The test is `backup/expiring_large_key_fails_restore`.

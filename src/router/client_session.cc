@@ -86,6 +86,7 @@ void ClientSession::end_input(std::string_view error) {
 }
 
 bool ClientSession::handle_end_of_input() {
+  has_client_ended_input_ = true;
   end_input();
   update_progress();
   return true;
@@ -94,6 +95,7 @@ bool ClientSession::handle_end_of_input() {
 // The received requests still execute, as on a direct connection.
 void ClientSession::handle_close(const Error& /*error*/) {
   client_.reset();
+  has_client_ended_input_ = true;
   end_input();
   is_closed_ ? router_.schedule_destruction(*this) : update_progress();
 }
@@ -143,6 +145,11 @@ bool ClientSession::send_frames(Connection& link, bool may_start_requests) {
   }
   if (has_input_ended_ && path_.sent_bytes == request_bytes_ && path_.replay.empty() &&
       !std::exchange(path_.has_sent_end, true)) [[unlikely]] {
+    // The endpoint takes an end without recent input for the client's departure, unless it has
+    // paused that input.
+    if (!has_client_ended_input_ && path_.total_sent_bytes - path_.credited_bytes < kWindowBytes)
+      write_frame<RouterFrame>(link.get_output(),
+                               Requests{.session_id = id_, .acknowledged_stamp = answered_stamp_});
     write_frame<RouterFrame>(link.get_output(), EndInput{id_});
   }
   if (is_input_paused_) update_progress();

@@ -127,6 +127,7 @@ class ClientSession final : private io::StreamHandler {
   Router& router_;
   const SessionId id_;
   bool has_input_ended_ = false;
+  bool has_client_ended_input_ = false;  // Otherwise the router has, as when it stops.
   bool is_input_paused_ = false;
   bool is_stopping_ = false;
   bool is_closed_ = false;

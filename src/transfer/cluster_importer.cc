@@ -321,8 +321,10 @@ Status ClusterImporter::add_key_by_rename(std::string_view name, const rdb::Valu
     if (writer.flush()) writer.add_rename(name);
     const Status status = writer.flush();
     if (status) return {};
-    // The key, or its last field, expired meanwhile.
-    if (may_expire && status.error().message.ends_with("ERR no such key")) {
+    // The key, or its last field, expired meanwhile. MIGRATION LOAD also names the command.
+    const std::string& error = status.error().message;
+    if (may_expire &&
+        (error.ends_with("ERR no such key") || error.contains("ERR no such key (in RENAME"))) {
       --key_count_;
       ++expired_key_count_;
       return {};
