@@ -19,3 +19,6 @@ Two routers on one machine can still have clients with the same port, as two lis
 **Cost.** A ticket of that user is signed again each second for 5 s.
 
 **Tests.** `security/killed_client_resumes_through_router`, `router/client_kill_addr_closes_clients_of_other_routers` and `endpoint/self_killed_endpoint_client_keeps_executing`.
+
+**A regression that is open.** The kill's time comes from the node's wall clock. If that was ahead, later clients of the user are closed when their router moves to that node.
+A model tester showed it with `router/wrong_clock_at_kill_disconnects_later_clients`.

@@ -30,6 +30,13 @@ Throughput was not measured.
 
 **What remains.** Across shards, the refusal knows only the first declared slot of each later request, and only those that this endpoint has sent. After a router's change of endpoint,
 a resent script that newly uses an undeclared key of another shard can still follow a later write there. Ordering that would serialize all pipelined scripts across shards.
+A model tester showed both: `endpoint/script_overtakes_script_on_other_shard` needs no fault, and `router/resent_script_deletes_write_on_other_shard` one. None of these fixes has been built:
+
+| Option | Expected cost |
+|---|---|
+| Send no request to another shard while a script is unanswered, as the standalone endpoint does | A connection runs one script for each commit, also if it declares every key. |
+| Refuse the undeclared key if any later script has reached its shard, or if the request is a resend with later ones | More `UNAVAILABLE` for pipelines that share no key |
+| Refuse undeclared keys of other shards on cluster endpoints, as 0.5.0 does | Such scripts need the standalone endpoint. |
 
 **Tests.** `endpoint/resent_script_deletes_later_write`, `router/resent_read_sees_later_keyless_command`, `RouterFaults.ScriptsWithUndeclaredKeysKeepTheirOrder` with the deliberate bug `bug_carry_only_own_slot`,
 `WIDE_REQUESTS` in `spec/outcomes.pml` with two deliberate bugs, and unit tests of the channel, the front and the outcomes.
