@@ -11,6 +11,6 @@ The run with the deliberate bug had a second defect: it never reached the compar
 **Fix.** Before it stops the import, the test disables the source's active expiry, and waits for the acknowledgement of four markers in turn. Two passed the first trial, but do not suffice in general:
 a check that is running delays the next one by a batch, each check ends only at the source's offset after its question, and a checkpoint commits with the following batch.
 
-The run with the deliberate bug now writes `SET ... PX 40` and `PERSIST` in transactions, which cannot fail on the target. It accepts only a difference that the comparison reports.
+The random histories still run with the deliberate bug. A second run writes `SET ... PX 40` and `PERSIST` in transactions, which cannot fail on the target. It accepts only a difference that the comparison reports.
 
 **Tests.** `tests/differential/test_migration_against_replica.py`. The three tests passed 20 of 20 runs at a load of 75 to 150 on 32 cores.

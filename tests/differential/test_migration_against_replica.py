@@ -242,6 +242,13 @@ def test_comparison_catches_expiry_on_the_target(compare_with_replica):
 
 
 @pytest.mark.soak
+def test_random_histories_catch_bug_of_expiry_on_the_target(compare_with_replica):
+    """A write of a key that has expired too early fails before the comparison, with a reload."""
+    with pytest.raises(AssertionError, match=r"KeelKV has|\(in \w+ of key"):
+        compare_with_replica("valkey", 0, 300, KEELKV_ENABLE="bug_expire_during_migration")
+
+
+@pytest.mark.soak
 @pytest.mark.parametrize("server_name", ["valkey", "redis"])
 @pytest.mark.parametrize("seed", range(2, 7))
 def test_many_seeds(compare_with_replica, server_name, seed):
