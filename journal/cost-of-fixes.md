@@ -116,3 +116,17 @@ The second run of 0.3.0 had up to 1.7 cores of steal, and its relay has six thre
 | Pipelined `GET` (thousands/s) | 1,710, 1,706, 1,709 | 1,707, 1,992, 1,709 |
 
 The last two rows are from `bench/stock_benchmark.py`. The stock clients' waits on separate machines were not measured again.
+
+## The fixes of release 0.6.0
+
+`bench/variants.py --seconds 30 endpoint:scattered-cluster` ran on an idle 32-core machine, three times for each commit in turn, without steal. The floor's p99 was 2.5 to 2.6 ms, and no run had an error.
+
+| | Write p50 in ms | Write p99 in ms | Operations per second | Cores of data and log nodes |
+|---|---|---|---|---|
+| d5dd9fa5, before the fixes | 4.26, 3.96, 4.06 | 66, 5.4, 5.5 | 1.80 M in each | 15.4, 15.3, 15.3 |
+| 093a2ac9, after them | 4.13, 4.26, 3.93 | 9.4, 461, 5.4 | 1.80, 1.77, 1.80 M | 15.3, 14.9, 15.3 |
+
+The median shows no cost. Each commit had one run with stalls, which were not traced, so these runs cannot tell whether the fixes have changed the tail. The loops poll, so the cores say little.
+The traffic between sites rose from 493 to 499 MB/s to 503 to 507. Routers, TLS, scripts and unpipelined clients were not measured.
+
+A model tester measured one cost on a busy machine: a full node drains 960 pops of 30 kB in 16 to 19 s instead of 3 to 4 s.

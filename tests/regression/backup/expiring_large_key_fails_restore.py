@@ -22,7 +22,6 @@ from regression.support.operator_helpers import (
     start_process,
 )
 
-IS_SOAK = True
 LIFETIME_MS = 15_000
 MARGIN_S = 1
 

@@ -12,7 +12,6 @@ from regression.support.cross_shard import find_tag
 from regression.support.endpoint_helpers import send_pipeline
 from regression.support.router_helpers import RouterProcess, call_checked, get_endpoint
 
-IS_SOAK = True
 PAUSE_MS = 5000
 
 

@@ -1,3 +1,4 @@
+#include "base/injection.h"
 #include "shard/kept_replies.h"
 #include "shard/outcome_keeper.h"
 #include "shard/record.h"
@@ -545,6 +546,18 @@ TEST_F(OutcomesTest, MoveCarriesOnlyTheLargeRepliesOfItsSlots) {
   }
   EXPECT_TRUE(target.find_origin(kOriginId)->stored_replies.find_request(request).reply == reply);
   EXPECT_EQ(target.get_reply_bytes(), get_table().get_reply_bytes());
+
+  // The deliberate bug shows that the import has had to replace the receipt.
+  OutcomeTable faulty_target;
+  injection_handler = [](std::string_view name) {
+    return name == "bug_keep_receipt_without_reply";
+  };
+  EXPECT_TRUE(faulty_target.apply_change(other_export));
+  EXPECT_TRUE(
+      faulty_target.apply_change(get_table().encode_export({{kSlot, kSlot}}, ClusterVersion::k5)));
+  injection_handler = nullptr;
+  EXPECT_FALSE(faulty_target.find_origin(kOriginId)->stored_replies.find_request(request).reply ==
+               reply);
 }
 
 TEST_F(OutcomesTest, OriginWhoseStreamAnImportEndsKeepsItsReplies) {
