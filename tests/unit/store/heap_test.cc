@@ -1,6 +1,7 @@
 #include "store/heap.h"
 
 #include <gtest/gtest.h>
+#include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -97,7 +98,17 @@ std::size_t count_resident_bytes(std::uintptr_t address, std::size_t size) {
   return page_bytes * std::ranges::count_if(residency, [](auto bits) { return (bits & 1) != 0; });
 }
 
+// Returns the previous setting. Disabling waits for the thread's exit.
+bool set_background_thread(bool is_enabled) {
+  bool was_enabled = false;
+  std::size_t size = sizeof(was_enabled);
+  EXPECT_EQ(mallctl("background_thread", &was_enabled, &size, &is_enabled, sizeof(is_enabled)), 0);
+  return was_enabled;
+}
+
 TEST(Heap, OnlyBuffersInTheReservedPagesStayResident) {
+  // An explicit purge does not wait for the pages that the background thread is purging.
+  const bool had_background_thread = set_background_thread(false);
   std::jthread([] {
     constexpr std::size_t kReservedBytes = 8 * kMiB;
     constexpr std::size_t kBufferBytes = 256 * kKiB;
@@ -117,6 +128,7 @@ TEST(Heap, OnlyBuffersInTheReservedPagesStayResident) {
     EXPECT_LE(resident_bytes, kReservedBytes + kMiB);
     for (char* value : values) free_bytes(value, kBufferBytes);
   }).join();
+  set_background_thread(had_background_thread);
 }
 #endif
 
