@@ -1,4 +1,4 @@
-"""A script across shards that empties a hash with just expired fields, and reuses its name, commits.
+"""A script across shards can empty a hash with just expired fields, and reuse its name.
 
 1. A hash on shard 1 has a deadline, one permanent field, and 5,000 fields with one short deadline.
 2. Just after that deadline, a script whose home is shard 0 deletes the permanent field, and so the

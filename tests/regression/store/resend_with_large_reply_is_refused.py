@@ -1,4 +1,4 @@
-"""The resend of a request across shards gets the reply that its token has stored, whatever its size.
+"""The resend of a request across shards gets the stored reply of its token, whatever its size.
 
 1. LPOP with a token of another shard takes 1,000 elements of 2 kB. Send it twice.
 2. A script with a token copies a string of 2 MB to another shard. Send it twice.
