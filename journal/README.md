@@ -265,6 +265,7 @@ Each entry says who found the bug, its cause, the fix, its tests and its cost.
 - [exports-count-as-reply.md](exports-count-as-reply.md): Exported values counted toward `server.max_output_size`.
 - [full-node-discards-pop.md](full-node-discards-pop.md): A full node committed a pop and then discarded its reply.
 - [glide-reorders-pipeline.md](glide-reorders-pipeline.md): Open: GLIDE reorders a pipeline after its node crashes.
+- [heap-test-raced-background-purge.md](heap-test-raced-background-purge.md): A heap test raced with jemalloc's background thread.
 - [hidden-fields-across-shards.md](hidden-fields-across-shards.md): A transaction across shards on a hash with expired fields lost its write, or kept its lock for ever.
 - [image-takes-foreign-proof.md](image-takes-foreign-proof.md): A test's machine image took another node's restart proof.
 - [init-beside-earlier-map.md](init-beside-earlier-map.md): `cluster init` created a system log that could never elect a leader.
